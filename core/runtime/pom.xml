@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-determinism</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

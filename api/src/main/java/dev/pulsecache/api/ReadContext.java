@@ -1,6 +1,7 @@
 package dev.pulsecache.api;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,12 @@ public interface ReadContext {
 
   /** Starts a call without waiting for it. */
   <Q, R> CallFuture<R> callAsync(ReadEndpoint<Q, R> endpoint, Q request);
+
+  /**
+   * Starts a call that fails with a {@link ServiceException} unless it is answered within {@code
+   * timeout}. A fallback that the handler then returns is not cached.
+   */
+  <Q, R> CallFuture<R> callAsync(ReadEndpoint<Q, R> endpoint, Q request, Duration timeout);
 
   /** Makes one call per request in parallel, each cached by itself. Responses keep the order. */
   default <Q, R> List<R> callAll(ReadEndpoint<Q, R> endpoint, Collection<? extends Q> requests) {

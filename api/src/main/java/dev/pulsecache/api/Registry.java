@@ -21,6 +21,13 @@ public interface Registry {
    */
   void setAuthenticator(String headerName, Handler<ReadContext, String, Identity> handler);
 
+  /**
+   * Lets cached code use {@code members}, such as {@code com.acme.Money.*}, although they are not
+   * on the allowlist. It adds to {@code application.trusted_calls} of the cluster file. Nothing
+   * verifies that they cannot change a result.
+   */
+  void addTrustedCalls(String... members);
+
   /** Makes {@code function} available at the store. */
   void addUpdateFunction(UpdateFunction<?, ?, ?> function);
 

@@ -9,6 +9,10 @@ import java.util.Map;
  *
  * @param classpath jars and class directories in addition to Pulse Cache's own
  * @param settings passed to the application unchanged
+ * @param trustedCalls the further members that cached code may use
  */
 public record ApplicationConfig(
-    String className, List<Path> classpath, Map<String, String> settings) {}
+    String className,
+    List<Path> classpath,
+    Map<String, String> settings,
+    List<String> trustedCalls) {}

@@ -49,7 +49,8 @@ final class ClusterDecoder {
     return new ApplicationConfig(
         node.get("class").asString(),
         node.get("classpath").asList(YamlNode::asPath),
-        Collections.unmodifiableMap(settings));
+        Collections.unmodifiableMap(settings),
+        node.get("trusted_calls").asList(YamlNode::asString));
   }
 
   private static CacheModes decodeCacheModes(YamlNode root) {

@@ -3,6 +3,9 @@ package dev.pulsecache.determinism;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.reflect.Field;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.Path;
 import java.security.CodeSource;
 import java.security.ProtectionDomain;
 import java.util.List;
@@ -86,6 +89,12 @@ public final class ApplicationCode {
    */
   public static void enableCaptureChecks() {
     Captures.areChecked = true;
+  }
+
+  /** Returns the argument of {@code -javaagent}, without which the JVM must attach to itself. */
+  public static Path getAgentJar() {
+    URL jar = ByteBuddyAgent.class.getProtectionDomain().getCodeSource().getLocation();
+    return Path.of(URI.create(jar.toString()));
   }
 
   /** Returns why no class can be instrumented, or null. */

@@ -70,6 +70,12 @@ public final class CheckedRun {
     this.listener = listener;
   }
 
+  /** Creates a run whose checks end at its first violation. */
+  CheckedRun(CodePolicy policy) {
+    this.policy = policy;
+    this.listener = _ -> stopChecks();
+  }
+
   /** Checks the current thread until the result is closed. Activations nest. */
   public Activation enter() {
     return activate(this);

@@ -219,21 +219,7 @@ public final class CacheManager extends Manager {
                 grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
             ? holder.guards.replaceHotEntries(readSet.entries)
             : Guards.NONE;
-    readSet.result = addResult(key, status, body, readSet, guards);
-    return readSet.result;
-  }
-
-  /** Revokes the result that was saved from the closed {@code readSet}, or prevents its save. */
-  public void revokeResult(ReadSet readSet) {
-    readSet.markUnsaved(UnsavedReason.ERROR);
-    CachedResponse result = readSet.result;
-    if (result != null && result.isAllocated()) {
-      runStep(
-          () -> {
-            grantor.setRevocation(result.slot, Revocation.CLEARED);
-            grantor.revoke(result.slot);
-          });
-    }
+    return addResult(key, status, body, readSet, guards);
   }
 
   /** Saves a guard under the same conditions as any other result, or returns null. */
@@ -340,13 +326,6 @@ public final class CacheManager extends Manager {
           pendingClearCount--;
           runBeforeFlush(onCleared);
         });
-  }
-
-  /**
-   * Revokes the saved results whose key matches {@code filter}. Running handlers are still saved.
-   */
-  public void revokeResults(Predicate<CallKey> filter) {
-    runStep(() -> work.add(grantor.createRevocationScan(filter, Revocation.CLEARED)));
   }
 
   /** Revokes the results that {@code observer} observes and that have had no hit. */

@@ -22,9 +22,6 @@ public final class ReadSet {
   /** This run, and those that the consumed responses stand for. */
   long runCount = 1;
 
-  /** The result that was saved from it. */
-  @Nullable CachedResponse result;
-
   private @Nullable UnsavedReason unsavedReason;
   private Map<CallKey, Outcome> answers = Map.of();
 

@@ -15,7 +15,13 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.determinism.CodePolicy;
+import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import dev.pulsecache.runtime.handler.Authenticator;
+import dev.pulsecache.runtime.handler.CheckedHandler;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.Registration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,14 +42,65 @@ public final class ApplicationRegistry implements Registry {
   private final Map<String, InitialValueFunction> initialValuesByTable = new LinkedHashMap<>();
   private @Nullable Authenticator authenticator;
 
+  private final List<String> trustedCalls = new ArrayList<>();
+
   private ApplicationRegistry(Map<String, String> settings) {
     this.settings = settings;
   }
 
+  /** Loads handlers that are a part of Pulse Cache. Their code is not checked. */
   public static ApplicationRegistry load(Application application, Map<String, String> settings) {
     var registry = new ApplicationRegistry(settings);
     application.register(registry);
     return registry;
+  }
+
+  /**
+   * Loads a user's application. A result is cached only if its code stays within the allowlist and
+   * {@code trustedCalls}.
+   *
+   * @throws InvalidInputException if an element of {@code trustedCalls} is malformed
+   */
+  public static ApplicationRegistry loadChecked(
+      Application application, Map<String, String> settings, List<String> trustedCalls) {
+    ApplicationCode.addOrganization(application.getClass());
+    ApplicationRegistry registry = load(application, settings);
+    registry.trustedCalls.addAll(0, trustedCalls);
+    registry.addChecks(createPolicy(registry.trustedCalls));
+    return registry;
+  }
+
+  private void addChecks(CodePolicy policy) {
+    registrations.replaceAll((_, registration) -> addChecks(policy, registration));
+    if (authenticator != null) {
+      authenticator =
+          new Authenticator(
+              authenticator.headerName(), CheckedHandler.create(policy, authenticator.handler()));
+    }
+  }
+
+  private static <Q, R> Registration<Q, R> addChecks(
+      CodePolicy policy, Registration<Q, R> registration) {
+    return registration.endpoint() instanceof ReadEndpoint
+        ? new Registration<>(
+            registration.endpoint(),
+            CheckedHandler.<HandlerContext, Q, R>create(policy, registration.handler()),
+            registration.isRerunnable())
+        : registration;
+  }
+
+  @Override
+  public void addTrustedCalls(String... members) {
+    trustedCalls.addAll(List.of(members));
+  }
+
+  private static CodePolicy createPolicy(List<String> trustedCalls) {
+    try {
+      return new CodePolicy(
+          Profile.JAVA_HANDLER, TrustedCalls.parse(Profile.JAVA_HANDLER, trustedCalls));
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException(String.valueOf(e.getMessage()));
+    }
   }
 
   @Override

@@ -99,7 +99,7 @@ public final class NodeDiagnostics {
           "results of this endpoint are rarely reused, so few are saved, or the call was an audit";
       case NONDETERMINISTIC -> "this handler or one below it calls markUncacheable()";
       case UNTRACKED_INPUT -> "this handler or one below it has an untracked input";
-      case ERROR -> "a call below it failed, timed out or was never joined by the handler's thread";
+      case ERROR -> "a call below it failed, timed out or was never joined";
       case INVALIDATED -> "a dependency was invalidated while the handler ran";
       case WRITE_IN_PROGRESS -> "a store key that it reads is being written";
       case LEASE_BEHIND -> "the link to a dependency is new or late";

@@ -41,6 +41,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.awaitility.Awaitility;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Service nodes in this JVM, each with its own event loop and loopback address. An instance id is
@@ -67,6 +68,7 @@ final class TestCluster implements AutoCloseable {
           + ThreadLocalRandom.current().nextInt(256)
           + ".";
   private final int port;
+  private @Nullable List<String> trustedCalls;
   private NodeOptions options = NodeOptions.DEFAULT.withNameResolver(this::resolveName);
 
   TestCluster() {
@@ -90,6 +92,11 @@ final class TestCluster implements AutoCloseable {
   void setField(String name, Object value) {
     fields.put(name, value);
     publishConfig();
+  }
+
+  /** Checks the handlers like a user's. By default, they may use latches and counters. */
+  void checkHandlers(String... trustedCalls) {
+    this.trustedCalls = List.of(trustedCalls);
   }
 
   void setClock(Clock clock) {
@@ -117,9 +124,11 @@ final class TestCluster implements AutoCloseable {
 
   void start(String... ids) {
     addInstances(ids);
+    Application application = target -> applications.forEach(part -> part.register(target));
     var registry =
-        ApplicationRegistry.load(
-            target -> applications.forEach(part -> part.register(target)), Map.of());
+        trustedCalls == null
+            ? ApplicationRegistry.load(application, Map.of())
+            : ApplicationRegistry.loadChecked(application, Map.of(), trustedCalls);
     for (String id : ids) {
       var address = new Address(hostsById.get(id), port);
       var loop = new EpollLoop(id);

@@ -44,11 +44,10 @@ final class Promotions {
   private static int getDiscountPercent(ReadContext context, Item item) {
     Optional<Promotion> promotion =
         context.getStore().get(PROMOTIONS.getKey(item.shop(), item.sku()));
-    if (promotion.isEmpty() || !Instant.now().isBefore(promotion.get().endTime())) {
+    // Reading the clock expires the offer, and every cart that contains it, at the end time.
+    if (promotion.isEmpty() || context.getClock().hasReached(promotion.get().endTime())) {
       return 0;
     }
-    // The clock is not a tracked input. This expires the offer and every cart that contains it.
-    context.expireAt(promotion.get().endTime());
     boolean inStock = context.call(Stock.GET_AVAILABILITY, item) == Stock.Availability.IN_STOCK;
     return inStock ? promotion.get().discountPercent() : 0;
   }

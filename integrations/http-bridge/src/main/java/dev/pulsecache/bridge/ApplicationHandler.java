@@ -47,7 +47,6 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
 
   private FullHttpResponse fetchResponse(
       RequestContext context, HttpMessage request, ApplicationClient.Exchange exchange) {
-    context.handlerContext.disableThreadChecks();
     loop.execute(
         () -> {
           String token = contexts.openContext(context);

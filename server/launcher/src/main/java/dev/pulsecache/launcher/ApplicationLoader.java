@@ -39,7 +39,8 @@ final class ApplicationLoader {
         new ApplicationClassLoader(urls.toArray(URL[]::new), Application.class.getClassLoader());
     Thread.currentThread().setContextClassLoader(loader);
     try {
-      return ApplicationRegistry.load(createInstance(config, loader), config.settings());
+      return ApplicationRegistry.loadChecked(
+          createInstance(config, loader), config.settings(), config.trustedCalls());
     } catch (ExceptionInInitializerError e) {
       if (e.getCause() instanceof IllegalArgumentException cause) {
         throw new InvalidInputException("application.class: " + cause.getMessage());

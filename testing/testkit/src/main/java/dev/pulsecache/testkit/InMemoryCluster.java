@@ -6,6 +6,7 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.inmemory.CostModel;
 import dev.pulsecache.inmemory.InMemoryLogFactory;
 import dev.pulsecache.inmemory.InMemoryProcess;
@@ -16,6 +17,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.CheckedHandler;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.store.StoreNode;
@@ -60,6 +62,7 @@ final class InMemoryCluster implements AutoCloseable {
   private final List<StoreNode> replicas = new ArrayList<>();
   private final LongSupplier wallClockMs;
   private final Duration timeout;
+  private final Collection<Registration<?, ?>> registrations;
   private int nextPort = 1;
 
   /** The store takes its functions from {@code registry}. */
@@ -70,6 +73,7 @@ final class InMemoryCluster implements AutoCloseable {
       Duration timeout) {
     this.wallClockMs = wallClockMs;
     this.timeout = timeout;
+    this.registrations = registrations;
     ClusterConfig config = createConfig(registrations);
     var logFactory = new InMemoryLogFactory();
     try {
@@ -111,6 +115,20 @@ final class InMemoryCluster implements AutoCloseable {
       unsavedCalls.removeIf(call -> !(invoke(call) instanceof Outcome.Unsaved));
       simulation.runFor(RENEWAL_DURATION);
     }
+  }
+
+  /** Returns a line for each member outside the allowlist that a read handler has used. */
+  String describeViolations() {
+    var lines = new StringBuilder();
+    for (Registration<?, ?> registration : registrations) {
+      if (registration.handler() instanceof CheckedHandler<?, ?, ?> handler) {
+        for (Violation violation : handler.code().listViolations()) {
+          lines.append(
+              "\n  %s: %s".formatted(registration.endpoint().getName(), violation.message()));
+        }
+      }
+    }
+    return lines.toString();
   }
 
   @Nullable Outcome findHit(CallKey key) {

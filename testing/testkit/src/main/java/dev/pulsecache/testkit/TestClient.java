@@ -97,7 +97,8 @@ public sealed class TestClient permits TestKit {
     if (isCached(endpoint, request) != expectsCached) {
       throw new AssertionError(
           "%s(%s) is %s%s"
-              .formatted(endpoint, request, expectsCached ? "not cached" : "cached", detail));
+                  .formatted(endpoint, request, expectsCached ? "not cached" : "cached", detail)
+              + (expectsCached ? cluster.describeViolations() : ""));
     }
   }
 

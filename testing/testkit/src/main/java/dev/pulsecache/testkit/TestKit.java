@@ -14,6 +14,8 @@ import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.handler.Authenticator;
+import dev.pulsecache.runtime.handler.CheckedHandler;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.Registration;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,6 +56,7 @@ public final class TestKit extends TestClient implements AutoCloseable {
     private final Application application;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final Map<String, Registration<?, ?>> stubs = new LinkedHashMap<>();
+    private final List<String> trustedCalls = new ArrayList<>();
     private Instant time = Instant.parse("2030-01-01T00:00:00Z");
     private Duration timeout = Duration.ofMinutes(1);
 
@@ -65,6 +68,13 @@ public final class TestKit extends TestClient implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder withSetting(String name, Object value) {
       settings.put(name, value.toString());
+      return this;
+    }
+
+    /** Adds to {@code application.trusted_calls}, the further members that cached code may use. */
+    @CanIgnoreReturnValue
+    public Builder withTrustedCalls(String... members) {
+      trustedCalls.addAll(List.of(members));
       return this;
     }
 
@@ -115,7 +125,9 @@ public final class TestKit extends TestClient implements AutoCloseable {
     var failures = new ConcurrentLinkedQueue<Throwable>();
     var timeMs = new AtomicLong(builder.time.toEpochMilli());
     var currentTask = new AtomicReference<@Nullable Consumer<StoreWriter>>();
-    var registry = ApplicationRegistry.load(builder.application, builder.settings);
+    var registry =
+        ApplicationRegistry.loadChecked(
+            builder.application, builder.settings, builder.trustedCalls);
     Map<String, Registration<?, ?>> registrations = new LinkedHashMap<>();
     registry.listServices().stream()
         .flatMap(service -> registry.getRegistrations(service).stream())
@@ -225,16 +237,18 @@ public final class TestKit extends TestClient implements AutoCloseable {
       Registration<Q, R> registration, Queue<Throwable> failures) {
     return new Registration<>(
         registration.endpoint(),
-        (context, request) -> {
-          try {
-            return registration.handler().handle(context, request);
-          } catch (ServiceException e) {
-            throw e;
-          } catch (Exception | Error e) {
-            failures.add(e);
-            throw e;
-          }
-        },
+        CheckedHandler.<HandlerContext, Q, R>copyChecks(
+            registration.handler(),
+            (context, request) -> {
+              try {
+                return registration.handler().handle(context, request);
+              } catch (ServiceException e) {
+                throw e;
+              } catch (Exception | Error e) {
+                failures.add(e);
+                throw e;
+              }
+            }),
         registration.isRerunnable());
   }
 }

@@ -60,13 +60,24 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       long routingHash,
       RequestKind kind,
       ResponseDecoder<R> decoder) {
+    this(scope, callee, key, routingHash, kind, decoder, scope.computeCallDeadlineNs());
+  }
+
+  Call(
+      CallScope scope,
+      Callee callee,
+      CallKey key,
+      long routingHash,
+      RequestKind kind,
+      ResponseDecoder<R> decoder,
+      long deadlineNs) {
     this.scope = scope;
     this.callee = callee;
     this.key = key;
     this.routingHash = routingHash;
     this.kind = kind;
     this.decoder = decoder;
-    this.deadlineNs = scope.computeCallDeadlineNs();
+    this.deadlineNs = deadlineNs;
   }
 
   static <R> R decode(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {

@@ -55,16 +55,13 @@ public final class CallScope {
   private @Nullable List<Runnable> deferredCalls;
 
   @GuardedBy("this")
-  private final ConcurrentWork concurrentWork = new ConcurrentWork();
+  private int openOperationCount;
 
   @GuardedBy("this")
-  private boolean checksThreads = true;
+  private int openWriteCount;
 
   @GuardedBy("this")
   private boolean usesOutsideSystem;
-
-  @GuardedBy("this")
-  private boolean isRevoked;
 
   /** Null unless the run's output may be compared with a cached one. */
   private final @Nullable AuditReads auditReads;
@@ -77,7 +74,6 @@ public final class CallScope {
   private long discardedBytes;
 
   private final @Nullable HandlerThread handlerThread;
-  private final long startNs;
   private volatile boolean isClosed;
 
   /** Replaces the policy's trace context in the calls that {@link #startTraced} starts. */
@@ -105,7 +101,7 @@ public final class CallScope {
       CallPolicy policy,
       ResponseBudget.@Nullable Account account) {
     this.caller = caller;
-    this.waiter = new CallWaiter(handlerThread, caller.blockedTasks);
+    this.waiter = new CallWaiter(handlerThread);
     this.account = account;
     this.policy = policy;
     this.auditReads =
@@ -116,7 +112,6 @@ public final class CallScope {
           default -> null;
         };
     this.handlerThread = handlerThread;
-    this.startNs = caller.clock.getMonotonicNs();
     this.readSet = caller.manager.newReadSet();
     if (auditReads != null) {
       readSet.setAnswers(auditReads.firstOutcomes);
@@ -146,7 +141,7 @@ public final class CallScope {
   }
 
   /** Returns the deadline of a call that starts now. */
-  long computeCallDeadlineNs() {
+  public long computeCallDeadlineNs() {
     if (tracedCallTimeoutNs > 0) {
       synchronized (this) {
         if (isStartingTracedCall) {
@@ -195,7 +190,7 @@ public final class CallScope {
 
   private synchronized void recordHit(
       Callee callee, CallKey key, Outcome hit, @Nullable DecodedValue decoded) {
-    recordUse(/* hasWaited= */ false);
+    checkOpen();
     addInput(key, hit);
     chargeOrThrow(
         callee.name,
@@ -303,6 +298,12 @@ public final class CallScope {
   /** Starts a read for which {@link #findHit} returned null. */
   public <R> CallFuture<R> sendRead(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
+    return sendRead(callee, key, routingHash, decoder, computeCallDeadlineNs());
+  }
+
+  /** Starts such a read, which times out at {@code deadlineNs}. */
+  public <R> CallFuture<R> sendRead(
+      Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder, long deadlineNs) {
     RequestKind kind = policy.mode().cacheUse().readKind;
     if (caller.auditor.hasFailed(callee.name)) {
       markUnsaved(UnsavedReason.UNTRACKED_INPUT);
@@ -312,7 +313,7 @@ public final class CallScope {
         && !auditReads.shouldAudit(null)) {
       kind = RequestKind.READ_UNSAVED;
     }
-    return submit(new Call<>(this, callee, key, routingHash, kind, decoder));
+    return submit(new Call<>(this, callee, key, routingHash, kind, decoder, deadlineNs));
   }
 
   public <R> CallFuture<R> startWrite(
@@ -332,7 +333,7 @@ public final class CallScope {
           WireLimits.MAX_PAYLOAD_BYTES);
     }
     synchronized (this) {
-      recordUse(/* hasWaited= */ false);
+      checkOpen();
       chargeOrThrow(call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
       call.span = startSpan(call.callee);
       call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
@@ -403,54 +404,27 @@ public final class CallScope {
   }
 
   synchronized void recordJoin(Call<?> call) {
-    recordUse(/* hasWaited= */ !call.isJoined);
-    call.isJoined = true;
-  }
-
-  @GuardedBy("this")
-  private void recordUse(boolean hasWaited) {
     checkOpen();
-    if (checksThreads && waiter.isOtherThread()) {
-      recordTaskUse(requireNonNull(handlerThread));
-      concurrentWork.hasOtherThread = true;
-      concurrentWork.hasDelayedThread |= hasWaited || Thread.currentThread().isInterrupted();
-    }
-  }
-
-  /** The endpoint's earlier results were saved without the checks for tasks that never ran. */
-  private void recordTaskUse(HandlerThread thread) {
-    if (thread.recordTaskUse() && !allowsWrites()) {
-      caller.loop.execute(
-          () -> caller.manager.revokeResults(key -> key.getEndpoint().equals(thread.getName())));
-    }
-  }
-
-  public synchronized void disableThreadChecks() {
-    checksThreads = false;
+    call.isJoined = true;
   }
 
   /** Counts an operation on an outside system as unfinished until the result is closed. */
   public synchronized ExternalOperation startExternalOperation(boolean isWrite) {
-    recordUse(/* hasWaited= */ false);
-    concurrentWork.addOpenOperations(isWrite, 1);
-    long operationStartNs = caller.clock.getMonotonicNs();
-    Runnable waitEnd = waiter.startTaskWait();
-    return () -> {
-      waitEnd.run();
-      finishExternalOperation(isWrite, operationStartNs);
-    };
+    checkOpen();
+    countExternalOperations(isWrite, 1);
+    return () -> countExternalOperations(isWrite, -1);
   }
 
-  private synchronized void finishExternalOperation(boolean isWrite, long operationStartNs) {
+  private synchronized void countExternalOperations(boolean isWrite, int difference) {
     if (!isClosed) {
-      concurrentWork.addOpenOperations(isWrite, -1);
-      recordUse(caller.clock.getMonotonicNs() - operationStartNs > ConcurrentWork.MIN_TIMEOUT_NS);
+      openOperationCount += difference;
+      openWriteCount += isWrite ? difference : 0;
     }
   }
 
   /** Returns whether a write to an outside system was in progress at {@link #close}. */
   public synchronized boolean hasUnfinishedExternalWrite() {
-    return concurrentWork.openWriteCount > 0;
+    return openWriteCount > 0;
   }
 
   /** Returns whether a handler's deadline has passed, after which its reads fail even if cached. */
@@ -546,21 +520,7 @@ public final class CallScope {
   /** Throws {@link IllegalStateException} if the handler has returned. */
   public void checkOpen() {
     if (isClosed) {
-      revokeResult();
       throw new IllegalStateException("the context was used after its handler returned");
-    }
-  }
-
-  /** A task that the handler abandoned has used the closed scope. */
-  private synchronized void revokeResult() {
-    if (handlerThread != null
-        && checksThreads
-        && !isRevoked
-        && !allowsWrites()
-        && !caller.isClosed) {
-      isRevoked = true;
-      ReadSet closedReadSet = readSet;
-      caller.loop.execute(() -> caller.manager.revokeResult(closedReadSet));
     }
   }
 
@@ -608,10 +568,7 @@ public final class CallScope {
   /** Refuses further calls and returns what the handler consumed. */
   public synchronized ReadSet close() {
     isClosed = true;
-    if (concurrentWork.mayBeAbandoned(caller.clockMonitor, startNs)
-        || (checksThreads
-            && handlerThread != null
-            && concurrentWork.mayLackTask(handlerThread, caller, startNs, !calls.isEmpty()))) {
+    if (openOperationCount > 0) {
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
 

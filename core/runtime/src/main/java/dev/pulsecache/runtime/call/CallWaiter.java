@@ -21,13 +21,10 @@ final class CallWaiter {
   /** Null for calls that belong to no handler. */
   private final @Nullable HandlerThread handlerThread;
 
-  private final BlockedTasks blockedTasks;
-
   @GuardedBy("this")
   private int awaitedCallCount;
 
-  CallWaiter(@Nullable HandlerThread handlerThread, BlockedTasks blockedTasks) {
-    this.blockedTasks = blockedTasks;
+  CallWaiter(@Nullable HandlerThread handlerThread) {
     this.handlerThread = handlerThread;
   }
 
@@ -71,7 +68,6 @@ final class CallWaiter {
     for (CallFuture<?> future : futures) {
       if (future instanceof Call<?> call && isPending(call)) {
         CountDownLatch latch = getCompletionLatch(call);
-        Runnable waitEnd = startTaskWait();
         while (isPending(call)) {
           try {
             latch.await();
@@ -79,7 +75,6 @@ final class CallWaiter {
             wasInterrupted = true;
           }
         }
-        waitEnd.run();
       }
     }
     return wasInterrupted;
@@ -92,19 +87,6 @@ final class CallWaiter {
       }
       return call.completionLatch;
     }
-  }
-
-  /** Counts the current thread as blocked, if it is a handler's task, until the result is run. */
-  Runnable startTaskWait() {
-    if (!isOtherThread()) {
-      return () -> {};
-    }
-    long startNs = blockedTasks.startWait();
-    return () -> blockedTasks.endWait(startNs);
-  }
-
-  boolean isOtherThread() {
-    return handlerThread != null && !handlerThread.isCurrentThread();
   }
 
   boolean isPending(Call<?> call) {

@@ -43,7 +43,6 @@ public final class Caller {
   final Clock clock;
   final Auditor auditor;
   final ClockMonitor clockMonitor;
-  final BlockedTasks blockedTasks;
   private final ResponseBudget responseBudget =
       new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
@@ -60,6 +59,7 @@ public final class Caller {
 
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
   private final ExternalReadTracker externalReads = new ExternalReadTracker(this);
+  private final RegionalDefaults regionalDefaults = new RegionalDefaults();
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
   private final RandomGenerator random;
@@ -75,7 +75,6 @@ public final class Caller {
     this.auditor = new Auditor(manager, clock, random);
     this.random = random;
     this.clockMonitor = new ClockMonitor(clock);
-    this.blockedTasks = new BlockedTasks(clock);
     this.retryBudget = new RetryBudget(clock);
 
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
@@ -171,6 +170,9 @@ public final class Caller {
     clockMonitor.recordTick(nowNs);
     if (clockMonitor.pollBackwardStep()) {
       manager.clear(_ -> true, () -> {}); // An expiry is only an upper bound on the time.
+    }
+    if (regionalDefaults.pollChange()) {
+      manager.clear(_ -> true, () -> {});
     }
     deadlines.expireOverdue(nowNs);
     coalescer.tick();

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Detects pauses of the process, and backward steps of its wall clock. Thread-safe. */
 final class ClockMonitor {
-  private static final long MIN_PAUSE_NS = Manager.TICK_INTERVAL_NS + ConcurrentWork.MIN_TIMEOUT_NS;
+  private static final long MIN_PAUSE_NS = Manager.TICK_INTERVAL_NS + 20_000_000;
 
   /** The time in which the event loop reads what arrived during a pause. */
   private static final long BACKLOG_DURATION_NS = 250_000_000;
@@ -14,7 +14,6 @@ final class ClockMonitor {
   private final Clock clock;
   private final AtomicLong latestReadEpochMs = new AtomicLong(Long.MIN_VALUE);
   private volatile long lastTickNs;
-  private volatile long lastPauseEndNs = Long.MIN_VALUE;
 
   /** The start of the longest pause whose backlog may be unread. Event loop only. */
   private long backlogStartNs;
@@ -30,7 +29,6 @@ final class ClockMonitor {
   /** Event loop only. */
   void recordTick(long nowNs) {
     if (nowNs - lastTickNs > MIN_PAUSE_NS) {
-      lastPauseEndNs = nowNs;
       if (lastTickNs >= backlogEndNs || nowNs - lastTickNs > backlogPauseNs) {
         backlogStartNs = lastTickNs;
         backlogPauseNs = nowNs - lastTickNs;
@@ -43,10 +41,6 @@ final class ClockMonitor {
   /** Returns how long a frame that is read now may have waited in a socket. Event loop only. */
   long getMaxReadDelayNs(long nowNs) {
     return nowNs - (lastTickNs < backlogEndNs ? backlogStartNs : lastTickNs);
-  }
-
-  boolean hasPausedSince(long startNs) {
-    return clock.getMonotonicNs() - lastTickNs > MIN_PAUSE_NS || lastPauseEndNs > startNs;
   }
 
   /** Returns the wall-clock time for a result that may be saved. */

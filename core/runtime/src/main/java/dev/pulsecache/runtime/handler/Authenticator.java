@@ -22,7 +22,8 @@ public record Authenticator(String headerName, Handler<ReadContext, String, Iden
     var endpoint =
         ReadEndpoint.of(
             getEndpointName(service), Codec.json(String.class), IdentifiedRequest.IDENTITY_CODEC);
-    return new Registration<>(endpoint, this::authenticate, true);
+    return new Registration<>(
+        endpoint, CheckedHandler.copyChecks(handler, this::authenticate), true);
   }
 
   private Identity authenticate(ReadContext context, String credentials) throws Exception {

@@ -18,8 +18,10 @@ import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +54,28 @@ public final class HandlerContext implements IntegrationContext {
 
   @Override
   public <Q, R> CallFuture<R> callAsync(ReadEndpoint<Q, R> endpoint, Q request) {
+    return startRead(endpoint, request, scope.computeCallDeadlineNs());
+  }
+
+  @Override
+  public <Q, R> CallFuture<R> callAsync(ReadEndpoint<Q, R> endpoint, Q request, Duration timeout) {
+    if (!timeout.isPositive()) {
+      throw new IllegalArgumentException("timeout must be positive: " + timeout);
+    }
+    long nowNs = services.caller().getClock().getMonotonicNs();
+    long timeoutNs = Math.min(TimeUnit.NANOSECONDS.convert(timeout), scope.getDeadlineNs() - nowNs);
+    return startRead(endpoint, request, nowNs + timeoutNs);
+  }
+
+  private <Q, R> CallFuture<R> startRead(ReadEndpoint<Q, R> endpoint, Q request, long deadlineNs) {
     Callee callee = getCallee(endpoint);
     CallKey key = createKey(endpoint, request);
     var decoder = new CodecDecoder<>(endpoint.getResponseCodec());
     LongSupplier routingHash = () -> hashRequest(endpoint, request, key);
     CallFuture<R> hit = scope.findHit(callee, key, routingHash, decoder);
-    return hit != null ? hit : scope.sendRead(callee, key, routingHash.getAsLong(), decoder);
+    return hit != null
+        ? hit
+        : scope.sendRead(callee, key, routingHash.getAsLong(), decoder, deadlineNs);
   }
 
   @Override
@@ -101,11 +119,6 @@ public final class HandlerContext implements IntegrationContext {
   @Override
   public ExternalOperation startExternalWrite() {
     return scope.startExternalOperation(/* isWrite= */ true);
-  }
-
-  @Override
-  public void disableThreadChecks() {
-    scope.disableThreadChecks();
   }
 
   @Override

@@ -8,6 +8,9 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RoundTripException;
+import dev.pulsecache.determinism.CheckedCode;
+import dev.pulsecache.determinism.CheckedRun;
+import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
@@ -17,6 +20,7 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.DeadlineList;
+import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LimitExceededException;
 import dev.pulsecache.runtime.call.TraceSpan;
@@ -55,6 +59,10 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private final HandlerThread thread;
   private final CallScope scope;
   private final HandlerContext context;
+
+  /** Null unless the run is checked. */
+  private final @Nullable CheckedCode code;
+
   private Status status = Status.OK;
   private byte @Nullable [] body;
   private List<RuntimeException> deferredFailures = List.of();
@@ -83,6 +91,11 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     this.scope =
         new CallScope(services.caller(), thread, policy, endpoint.memoryShare.openAccount());
     this.context = new HandlerContext(services, scope);
+    this.code =
+        policy.mode().cacheUse() != CacheUse.OFF
+                && endpoint.registration.handler() instanceof CheckedHandler<?, ?, ?> checked
+            ? checked.code()
+            : null;
   }
 
   /**
@@ -134,10 +147,16 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   @Override
   public void run() {
-    try (var _ = TraceSpan.makeCurrent(scope.getTraceContext())) {
+    // It includes the codecs, which call the application's constructors and getters.
+    CheckedRun checkedRun = code == null ? null : code.createRun();
+    try (var _ = TraceSpan.makeCurrent(scope.getTraceContext());
+        var _ = checkedRun == null ? null : checkedRun.enter()) {
       invokeHandler(endpoint.registration);
     } catch (Throwable e) {
       recordException(e);
+    }
+    if (code != null && checkedRun != null) {
+      recordViolation(code, checkedRun.getViolation());
     }
     ReadSet readSet = scope.close();
     if (requireNonNull(body).length > WireLimits.MAX_PAYLOAD_BYTES) {
@@ -159,6 +178,20 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       loop.execute(() -> finishRun(readSet));
     } catch (RejectedExecutionException e) {
       logger.debug("Handler {} finished after the instance had stopped", endpoint.getName(), e);
+    }
+  }
+
+  /** A handler that calls {@code markUncacheable} may use anything. */
+  private void recordViolation(CheckedCode code, @Nullable Violation violation) {
+    if (violation != null && !scope.usesOutsideSystem()) {
+      context.markUnsaved(UnsavedReason.UNTRACKED_INPUT, violation.message());
+      if (code.recordViolation(violation)) {
+        logger.warn(
+            "A result of {} is not cached. {} If it can change the result, call"
+                + " context.markUncacheable().",
+            endpoint.getName(),
+            violation.message());
+      }
     }
   }
 

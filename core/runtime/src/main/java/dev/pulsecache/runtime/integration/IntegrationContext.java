@@ -43,7 +43,7 @@ public interface IntegrationContext extends WriteContext {
 
   /**
    * Registers a read of an outside system, before any wait for it. The result is not saved if the
-   * read outlasts the handler, or is slow or interrupted on another thread than the handler's.
+   * read outlasts the handler.
    *
    * @throws IllegalStateException if the handler has returned
    */
@@ -56,12 +56,6 @@ public interface IntegrationContext extends WriteContext {
    * @throws IllegalStateException if the handler has returned
    */
   ExternalOperation startExternalWrite();
-
-  /**
-   * Declares that the integration uses this context on its own threads, and itself reports the work
-   * that the application abandons.
-   */
-  void disableThreadChecks();
 
   /** Like {@code call}, but a non-null {@code traceContext} replaces that of the request. */
   <Q, R> R callTraced(Endpoint<Q, R> endpoint, Q request, @Nullable String traceContext);

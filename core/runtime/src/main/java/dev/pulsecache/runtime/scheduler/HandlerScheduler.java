@@ -25,7 +25,6 @@ public final class HandlerScheduler {
   /** If not null, it runs every slice, and this class measures no time and uses no thread. */
   final @Nullable Executor fixedCarrier;
 
-  private final @Nullable FutureTimer futureTimer;
   private final LongAdder workerSliceCount = new LongAdder();
 
   // Confined to the event loop.
@@ -39,11 +38,6 @@ public final class HandlerScheduler {
   public HandlerScheduler(IoLoop loop, @Nullable Executor fixedCarrier) {
     this.loop = loop;
     this.fixedCarrier = fixedCarrier;
-    this.futureTimer = fixedCarrier == null ? FutureTimer.INSTANCE : null;
-  }
-
-  long getFutureTimerCpuNs() {
-    return futureTimer == null ? 0 : futureTimer.getCpuTimeNs();
   }
 
   /** Renews the time budget. Call it once per loop iteration. */

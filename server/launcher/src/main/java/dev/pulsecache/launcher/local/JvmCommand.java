@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.protocol.MemoryLimits;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -70,6 +71,7 @@ public final class JvmCommand {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_OPTIONS);
+    command.add("-javaagent:" + ApplicationCode.getAgentJar());
     command.addAll(NO_SPECULATION_OPTIONS);
     int coreCount = Runtime.getRuntime().availableProcessors();
     long processCount = Math.max(1, countProcessesOnHost(config, process));
