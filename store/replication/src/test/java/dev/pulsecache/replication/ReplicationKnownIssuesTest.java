@@ -1,8 +1,6 @@
 package dev.pulsecache.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -23,23 +21,5 @@ class ReplicationKnownIssuesTest extends GroupTestBase {
     group.startReplica("b");
 
     assertThat(group.getReplica("a").proposeValue("value")).succeedsWithin(Duration.ofSeconds(3));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A replica with TLS refuses peers without it, so a rolling change stops the shard",
-      withExceptions = AssertionError.class)
-  void shardServesDuringARollingChangeToTls() throws Exception {
-    group.startAll();
-    group.makeLeader("a");
-    group.enableTls();
-
-    for (String id : group.getIdsExcept("a")) {
-      group.stopReplica(id);
-      group.startReplica(id);
-      assertThatCode(
-              () -> await().atMost(Duration.ofSeconds(3)).until(group.getReplica(id).log::isReady))
-          .doesNotThrowAnyException();
-    }
   }
 }

@@ -33,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of one shard in this process, with real sockets and files. */
 public final class TestGroup implements AutoCloseable {
@@ -99,16 +100,16 @@ public final class TestGroup implements AutoCloseable {
     cluster = ClusterFile.read(file).getConfig();
   }
 
-  /** Makes the replicas that start later use TLS. */
-  void enableTls() throws Exception {
-    TlsConfig files =
-        DevelopmentCertificates.createFiles(
-            directory.resolve("tls"), cluster.name(), List.of("localhost"));
+  /** Makes the replicas that start later use TLS in {@code mode}, or plaintext if that is null. */
+  void setTlsMode(TlsConfig.@Nullable Mode mode) throws Exception {
+    Path files = directory.resolve("tls");
+    if (Files.notExists(files)) {
+      var _ = DevelopmentCertificates.createFiles(files, cluster.name(), List.of("localhost"));
+    }
     String security =
-        "security: {tls: {certificate: %s, private_key: %s, trusted_certificates: %s}}"
-            .formatted(
-                files.certificateFile(), files.privateKeyFile(), files.trustedCertificatesFile());
-    cluster = ClusterFile.parse(CLUSTER_TEXT + "\n" + security).getConfig();
+        "security: {tls: {certificate: %1$s/certificate.pem, private_key: %1$s/private-key.pem, trusted_certificates: %1$s/authority.pem, mode: %2$s}}"
+            .formatted(files, mode);
+    cluster = ClusterFile.parse(CLUSTER_TEXT + "\n" + (mode == null ? "" : security)).getConfig();
   }
 
   /** Leaves a replica running. The caller closes it. */
