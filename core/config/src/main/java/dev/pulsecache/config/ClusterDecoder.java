@@ -88,7 +88,8 @@ final class ClusterDecoder {
                 tls.get("certificate").asPath(),
                 tls.get("private_key").asPath(),
                 tls.get("trusted_certificates").asPath(),
-                tls.get("gateway").orDefault("mutual").asEnum(TlsConfig.GatewayTlsMode.class))
+                tls.get("gateway").orDefault("mutual").asEnum(TlsConfig.GatewayTlsMode.class),
+                tls.get("mode").orDefault("require").asEnum(TlsConfig.Mode.class))
             : null,
         node.get("allow_plaintext").orDefault(false).asBoolean());
   }
