@@ -13,11 +13,11 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.Backup;
 import dev.pulsecache.store.BackupManifest;
-import dev.pulsecache.store.ReleaseCheck;
 import dev.pulsecache.store.Reshard;
 import dev.pulsecache.store.Restore;
 import dev.pulsecache.store.RowExport;
 import dev.pulsecache.store.ShardUsage;
+import dev.pulsecache.store.StoreIdWait;
 import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
@@ -253,7 +253,7 @@ final class StoreCommand {
       int previousCount = getShards(previous).size();
       try (var loop = new EpollLoop("pulse-reshard");
           var node = startClient(loop, previous)) {
-        ReleaseCheck.checkStore(StoreClient.fromNode(node).listShardClients().getFirst());
+        StoreIdWait.waitForStoreId(StoreClient.fromNode(node).listShardClients().getFirst());
       }
       resizeLocalStore(Math.max(shardCount, previousCount));
       ClusterConfig config = readConfig();

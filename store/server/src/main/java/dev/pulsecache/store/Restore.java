@@ -75,7 +75,7 @@ public final class Restore {
   private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
     this.backup = new BackupReader(directory, options.initialShardCount);
     List<ShardLayout> allLayouts = ShardLayout.fetchLayouts(shards);
-    ReleaseCheck.checkStore(shards.getFirst());
+    StoreIdWait.waitForStoreId(shards.getFirst());
     if (backup.manifest.formatVersion() >= BackupManifest.STAMPED_FORMAT_VERSION
         && !shards.getFirst().getClusterVersion().isAtLeast(ClusterVersion.V2)) {
       throw new InvalidInputException(

@@ -8,16 +8,16 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Keeps the tools from changing the layout of a new or migrated store before it has adopted one.
  */
-public final class ReleaseCheck {
+public final class StoreIdWait {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** A store that has just started adopts its id after one lease. */
   private static final int MAX_POLL_COUNT = 100;
 
-  private ReleaseCheck() {}
+  private StoreIdWait() {}
 
   /** Throws unless shard 0 has a store id, which it adopts once every shard has answered. */
-  public static void checkStore(ShardClient firstShard) throws IOException {
+  public static void waitForStoreId(ShardClient firstShard) throws IOException {
     for (int pollCount = 0; ShardLayout.fetchLayout(firstShard).getStoreId() == 0; pollCount++) {
       if (pollCount == MAX_POLL_COUNT) {
         throw new IOException(
