@@ -42,7 +42,7 @@ The limit on rows does not count the wrapper, because a nearly full shard would 
 
 Plain types without maps all have fingerprint 0, so adding a component needs no step. The prototype left one loss there: a field whose
 own type changes. One rule closes it: a writer must be able to hold each stored value of a field that it declares (`RowShape`). That covers `int`
-to `long` or `double`, `double` to `BigDecimal`, `Instant` to `OffsetDateTime`, a number to a string, and a scalar to a record. Hashing the field types
+to `long` or `double`, `double` to `BigDecimal`, `Instant` to `OffsetDateTime`, a number to a string, `int` to a null `Integer`, and a scalar to a record. Hashing the field types
 into the stamp was the alternative, but every added component would change the hash.
 
 The merge still runs for every JSON type, and across versions. Replacing the whole row at a higher version would be simpler, but a rollback, which

@@ -64,7 +64,7 @@ final class Fingerprints {
 
   /** An application's class appears as the names of its fields, which ends any recursion. */
   private static String describeType(JavaType type) {
-    Class<?> rawClass = PlainTypes.wrapPrimitive(type.getRawClass());
+    Class<?> rawClass = type.getRawClass();
     if (type.isArrayType()) {
       return describeType(type.getContentType()) + "[]";
     }

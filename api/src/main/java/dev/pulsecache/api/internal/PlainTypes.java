@@ -53,12 +53,8 @@ final class PlainTypes {
         : new Facts(plain, inspector.containsMap, inspector.isDeeplyImmutable);
   }
 
-  static Class<?> wrapPrimitive(Class<?> type) {
-    return MethodType.methodType(type).wrap().returnType();
-  }
-
   private @Nullable PlainType visitType(JavaType javaType) {
-    Class<?> type = wrapPrimitive(javaType.getRawClass());
+    Class<?> type = MethodType.methodType(javaType.getRawClass()).wrap().returnType();
     if (PlainScalars.isScalarClass(type) || (type.isEnum() && !hasMappingAnnotation(type))) {
       isDeeplyImmutable &= !type.isArray();
       return new Scalar(type);

@@ -23,7 +23,8 @@ import tools.jackson.core.JsonToken;
  * able to hold the stored value of each field that it declares.
  *
  * <p>A type is described as the simple name of one of the {@link PlainScalars}, as {@code [} and
- * the type of the elements, or as {@code #} and an index in {@code records}.
+ * the type of the elements, or as {@code #} and an index in {@code records}. The prefix {@code !}
+ * marks a primitive, which cannot hold null.
  *
  * @param records for each record, the types of its components by name
  */
@@ -44,7 +45,8 @@ record RowShape(String root, List<Map<String, String>> records) {
     while (records.size() < types.size()) {
       Map<String, String> components = new TreeMap<>();
       for (PlainType.Component component : types.get(records.size()).components) {
-        components.put(component.field().getName(), describeType(component.type(), types));
+        String prefix = component.field().getType().isPrimitive() ? "!" : "";
+        components.put(component.field().getName(), prefix + describeType(component.type(), types));
       }
       records.add(components);
     }
@@ -85,6 +87,7 @@ record RowShape(String root, List<Map<String, String>> records) {
 
   /** Consumes the value at the parser's current token, unless it finds a mismatch. */
   private @Nullable String findMismatch(@Nullable String name, String type, JsonParser parser) {
+    boolean isPrimitive = type.charAt(0) == '!';
     String mismatch = null;
     if (type.charAt(0) == '#' && parser.isExpectedStartObjectToken()) {
       Map<String, String> components = records.get(Integer.parseInt(type, 1, type.length(), 10));
@@ -103,7 +106,9 @@ record RowShape(String root, List<Map<String, String>> records) {
       while (mismatch == null && parser.nextToken() != JsonToken.END_ARRAY) {
         mismatch = findMismatch(name, elementType, parser);
       }
-    } else if (!parser.hasToken(JsonToken.VALUE_NULL) && !holdsScalar(type, parser)) {
+    } else if (parser.hasToken(JsonToken.VALUE_NULL)
+        ? isPrimitive
+        : !holdsScalar(type.substring(isPrimitive ? 1 : 0), parser)) {
       // The value itself may be private data.
       mismatch =
           "%s does not fit this writer's %s"
@@ -112,6 +117,7 @@ record RowShape(String root, List<Map<String, String>> records) {
                   switch (type.charAt(0)) {
                     case '#' -> "record";
                     case '[' -> "collection";
+                    case '!' -> "primitive " + type.substring(1);
                     default -> type;
                   });
     }

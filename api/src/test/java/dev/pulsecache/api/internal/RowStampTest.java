@@ -94,6 +94,8 @@ class RowStampTest {
 
   record Price(int cents, int discount) {}
 
+  record NullablePrice(int cents, @Nullable Integer discount) {}
+
   record MapOffer(Map<String, Integer> price) {}
 
   record Offer(Price price) {}
@@ -196,6 +198,8 @@ class RowStampTest {
         Change.ofJson(
             new IntParcel(new Weights<>(List.of(Optional.of(1)))),
             new DoubleParcel(new Weights<>(List.of(Optional.empty(), Optional.of(1.5))))),
+        Change.ofJson(price, new NullablePrice(100, null)),
+        Change.ofCustom(price, new NullablePrice(100, null)),
         Change.ofJson(1, 1L << 40),
         Change.ofJson(0.1, new BigDecimal("0.10000000000000000001")),
         Change.ofJson(7, "007"),
@@ -368,7 +372,7 @@ class RowStampTest {
         .isEqualTo(getFingerprint(createCustomWriter(new Product("", ""))))
         .isEqualTo(-8157992659529569467L);
     assertThat(getFingerprint(new Writer<>(Table.of("rows", Codec.bytes()), null)))
-        .isEqualTo(-3839049245826617033L);
+        .isEqualTo(-1527580586227942727L);
   }
 
   private static <V> long getFingerprint(Writer<V> writer) {
