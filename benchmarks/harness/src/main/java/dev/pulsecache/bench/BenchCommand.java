@@ -97,7 +97,7 @@ public final class BenchCommand implements Callable<Integer> {
     WorkloadDeployment deployment = trafficOptions.createDeployment();
     Workload workload = deployment.workloadFile().workload();
     checkOptions(workload);
-    BenchReport baseline = baselineFile == null ? null : readBaseline(baselineFile, workload);
+    BenchReport baseline = baselineFile == null ? null : readBaseline(baselineFile, deployment);
     BenchRun.Setup setup =
         machineOptions.createSetup(
             deployment,
@@ -167,14 +167,21 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static BenchReport readBaseline(Path file, Workload workload) {
+  private static BenchReport readBaseline(Path file, WorkloadDeployment deployment) {
+    Workload workload = deployment.workloadFile().workload();
     BenchReport baseline = BenchReport.readJson(file);
     List<Object> expected =
-        List.of(workload.name(), BenchmarkMode.OFF.toString(), workload.scale());
-    List<Object> actual = Arrays.asList(baseline.workload(), baseline.mode(), baseline.scale());
+        List.of(
+            workload.name(),
+            BenchmarkMode.OFF.toString(),
+            deployment.codec().toString(),
+            workload.scale());
+    List<Object> actual =
+        Arrays.asList(baseline.workload(), baseline.mode(), baseline.codec(), baseline.scale());
     if (!actual.equals(expected)) {
       throw new InvalidInputException(
-          "%s: expected workload, mode and scale %s, found %s".formatted(file, expected, actual));
+          "%s: expected workload, mode, codec and scale %s, found %s"
+              .formatted(file, expected, actual));
     }
     return baseline;
   }

@@ -164,7 +164,7 @@ record BenchRun(
       setup.progressLog.accept("reading the final state");
       var finalState = new FinalStateRecorder(workload, history);
       List<String> failures = new ArrayList<>(finalState.replayRecentReads(generator, endS));
-      finalState.recordFinalRows(inspector);
+      finalState.recordFinalRows(inspector, setup.deployment.codec());
       failures.addAll(FaultOutcome.describeFailures(faults));
       failures.addAll(servers.describeExitedProcesses());
       servers.findOutOfMemoryIds().stream()
@@ -173,6 +173,7 @@ record BenchRun(
       return new RunRecord(
           workload,
           setup.deployment.mode(),
+          setup.deployment.codec(),
           setup.balancing,
           processCount,
           setup.cpus.serverCoreCount(),

@@ -3,6 +3,7 @@ package dev.pulsecache.bench;
 import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.load.LoadGenerator;
 import dev.pulsecache.bench.load.RequestStatistics;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.bench.service.WorkloadSchema;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.HistoryWriter;
@@ -62,8 +63,9 @@ public final class FinalStateRecorder {
     }
   }
 
-  public void recordFinalRows(ClusterInspector inspector) throws IOException, InterruptedException {
-    var schema = new WorkloadSchema(workload);
+  public void recordFinalRows(ClusterInspector inspector, WorkloadCodec codec)
+      throws IOException, InterruptedException {
+    var schema = new WorkloadSchema(workload, codec);
     inspector.readRows(
         row -> {
           Event event = schema.decodeRow(row.key(), Objects.requireNonNull(row.value()));

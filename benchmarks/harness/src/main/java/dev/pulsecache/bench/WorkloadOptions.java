@@ -2,6 +2,7 @@ package dev.pulsecache.bench;
 
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.process.BenchmarkMode;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LocalCluster;
@@ -26,6 +27,12 @@ public final class WorkloadOptions {
       paramLabel = "MODE",
       description = "strict (default), off, or the unsafe comparisons async and ttl.")
   BenchmarkMode mode = BenchmarkMode.STRICT;
+
+  @Option(
+      names = "--codec",
+      paramLabel = "CODEC",
+      description = "padding: bytes that nothing parses.")
+  WorkloadCodec codec = WorkloadCodec.PADDING;
 
   @Option(
       names = "--scale",
@@ -87,6 +94,7 @@ public final class WorkloadOptions {
     return new WorkloadDeployment(
         file,
         mode,
+        codec,
         Objects.requireNonNullElse(shardCount, Math.ceilDiv(instanceCount, INSTANCES_PER_SHARD)),
         baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
         List.copyOf(jvmOptions));

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.process.BenchmarkMode;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
@@ -108,7 +109,8 @@ class VectorsTest {
               service.isEntry() ? gateway : null));
     }
     ClusterConfig config =
-        new WorkloadDeployment(file, mode, 1, ClusterFile.of(Map.of()), List.of())
+        new WorkloadDeployment(
+                file, mode, WorkloadCodec.PADDING, 1, ClusterFile.of(Map.of()), List.of())
             .createClusterFile(directory)
             .withField("request_timeout", "60s")
             .withProcesses(members)

@@ -6,6 +6,7 @@ import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.placement.LoadEstimate;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.config.ClusterFile;
@@ -217,6 +218,7 @@ public final class ScaleCommand implements Callable<Integer> {
         new WorkloadDeployment(
             scaled.file(),
             isCacheOff ? BenchmarkMode.OFF : BenchmarkMode.STRICT,
+            WorkloadCodec.PADDING,
             shardCount != null
                 ? shardCount
                 : Math.ceilDiv(countInstances(workload), INSTANCES_PER_SHARD),

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.cluster;
 
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.launcher.local.LocalCluster;
@@ -42,7 +43,7 @@ public record ServerBuild(Path rootDirectory) {
                 "taskset",
                 "--cpu-list",
                 cpuList,
-                rootDirectory.resolve("bin/pulse").toAbsolutePath().toString(),
+                getExecutable(),
                 "up",
                 "--workload",
                 workloadFile.toString(),
@@ -56,13 +57,17 @@ public record ServerBuild(Path rootDirectory) {
                         .mapToInt(Workload.Service::instanceCount)
                         .min()
                         .orElseThrow()));
+    if (hasCodecOption()) {
+      command.add("--codec=" + deployment.codec());
+    } else if (deployment.codec() != WorkloadCodec.PADDING) {
+      throw new InvalidInputException(
+          ("--server-build: %s has no --codec %s; pass --codec padding, or create a checkout with"
+                  + " benchmarks/scripts/create-baseline.sh")
+              .formatted(rootDirectory, deployment.codec()));
+    }
     Stream.concat(collectorLog.getJvmOptions().stream(), deployment.jvmOptions().stream())
         .forEach(option -> command.add("--jvm-option=" + option));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = process.inputReader().readAllAsString();
-    if (process.waitFor() != 0) {
-      throw new IOException("pulse up of --server-build " + rootDirectory + " failed:\n" + output);
-    }
+    runCommand(command);
     LocalCluster launcher = LocalCluster.open(stateDirectory);
     var isRunning = new AtomicBoolean(true);
     Runnable termination =
@@ -72,6 +77,24 @@ public record ServerBuild(Path rootDirectory) {
           }
         };
     return new BenchCluster(launcher, collectorLog, List.of(), termination);
+  }
+
+  private String getExecutable() {
+    return rootDirectory.resolve("bin/pulse").toAbsolutePath().toString();
+  }
+
+  /** A build without the option exchanges padding. */
+  private boolean hasCodecOption() throws IOException, InterruptedException {
+    return runCommand(List.of(getExecutable(), "up", "--help")).contains("--codec");
+  }
+
+  private String runCommand(List<String> command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    if (process.waitFor() != 0) {
+      throw new IOException("pulse up of --server-build " + rootDirectory + " failed:\n" + output);
+    }
+    return output;
   }
 
   private static void killProcesses(LocalCluster launcher) {

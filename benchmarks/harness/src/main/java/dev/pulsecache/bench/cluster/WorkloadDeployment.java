@@ -3,6 +3,7 @@ package dev.pulsecache.bench.cluster;
 import dev.pulsecache.bench.process.BenchProcessMain;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.service.WorkloadApplication;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.launcher.local.LaunchOptions;
 import dev.pulsecache.workload.Workload;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public record WorkloadDeployment(
     WorkloadFile workloadFile,
     BenchmarkMode mode,
+    WorkloadCodec codec,
     int shardCount,
     ClusterFile baseFile,
     List<String> jvmOptions) {
@@ -45,7 +47,8 @@ public record WorkloadDeployment(
     }
     // The audit would detect the stale results of an unsafe mode and turn its caching off.
     return (mode.isUnsafe() ? baseFile.withField("audit_sample_rate", 0) : baseFile)
-        .withField("application", WorkloadApplication.createConfigSection(copy, workload.scale()))
+        .withField(
+            "application", WorkloadApplication.createConfigSection(copy, workload.scale(), codec))
         .withField("services", services)
         .withField("store", Map.of("shards", shardCount))
         .withField("caching", mode != BenchmarkMode.OFF && mode != BenchmarkMode.TTL)
@@ -60,7 +63,7 @@ public record WorkloadDeployment(
   }
 
   public WorkloadDeployment withMode(BenchmarkMode newMode) {
-    return new WorkloadDeployment(workloadFile, newMode, shardCount, baseFile, jvmOptions);
+    return new WorkloadDeployment(workloadFile, newMode, codec, shardCount, baseFile, jvmOptions);
   }
 
   public LaunchOptions createLaunchOptions(boolean acceptsFaults) {

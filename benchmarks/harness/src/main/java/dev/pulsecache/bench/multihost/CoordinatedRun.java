@@ -78,7 +78,7 @@ final class CoordinatedRun {
           collectStatistics(monitor);
           waitForAll(Stage.REPLAYED, plan.listGenerators(), GENERATOR_TIMEOUT);
           progressLog.accept("reading the final rows");
-          new FinalStateRecorder(workload, history).recordFinalRows(inspector);
+          new FinalStateRecorder(workload, history).recordFinalRows(inspector, plan.codec());
           barriers.openBarrier(Stage.REPLAYED);
           collectHistories(monitor);
         } catch (IOException | InvalidInputException e) {
@@ -172,6 +172,7 @@ final class CoordinatedRun {
         new RunRecord(
                 workload,
                 plan.mode(),
+                plan.codec(),
                 plan.balancing(),
                 config.getProcesses().size(),
                 plan.serverCoreCount(),

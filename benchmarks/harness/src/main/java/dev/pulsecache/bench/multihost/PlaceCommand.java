@@ -128,6 +128,7 @@ final class PlaceCommand implements Callable<Integer> {
             deployment.workloadFile().mergedText(),
             overrides,
             deployment.mode(),
+            deployment.codec(),
             trafficOptions.getBalancing(),
             deployment.createLaunchOptions(
                 workload.faults().stream().anyMatch(PlaceCommand::needsEffect)),

@@ -2,6 +2,7 @@ package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.process.BenchmarkMode;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LaunchOptions;
@@ -28,6 +29,7 @@ record Plan(
     String workloadText,
     Overrides overrides,
     BenchmarkMode mode,
+    WorkloadCodec codec,
     Balancing balancing,
     LaunchOptions launchOptions,
     List<String> hosts,

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.process.BenchmarkMode;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.checker.CheckReport;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.workload.Objective;
@@ -36,6 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record BenchReport(
     String workload,
     String mode,
+    String codec,
     String balancer,
     double scale,
     int processCount,
@@ -64,6 +66,11 @@ public record BenchReport(
           .withConfigOverride(Map.class, type -> type.setNullHandling(ABSENT_AS_EMPTY))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
+
+  /** Reports of earlier versions lack {@code codec}. Their services exchanged padding. */
+  public BenchReport {
+    codec = Objects.requireNonNullElse(codec, WorkloadCodec.PADDING.toString());
+  }
 
   public static BenchReport readJson(Path file) {
     try {
@@ -180,6 +187,7 @@ public record BenchReport(
     return new BenchReport(
         workload,
         mode,
+        codec,
         balancer,
         scale,
         processCount,

@@ -6,6 +6,7 @@ import dev.pulsecache.bench.load.ObjectiveStatistics;
 import dev.pulsecache.bench.load.RequestStatistics;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.process.Metric;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.workload.Objective;
 import dev.pulsecache.workload.Workload;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record RunRecord(
     Workload workload,
     BenchmarkMode mode,
+    WorkloadCodec codec,
     Balancing balancing,
     int processCount,
     int serverCoreCount,
@@ -57,6 +59,7 @@ public record RunRecord(
     return new BenchReport(
         workload.name(),
         mode.toString(),
+        codec.toString(),
         balancing.toString(),
         workload.scale(),
         processCount,

@@ -341,12 +341,14 @@ public final class TextReport {
     rows.add(new Row(label, String.format(Locale.ROOT, format, arguments)));
   }
 
-  /** Returns the mode, and the balancer unless it is the default. */
+  /** Returns the mode, the balancer unless it is the default, and the codec. */
   static String describeMode(BenchReport report) {
     return report.mode()
         + (report.balancer() == null || Balancing.RANDOM.toString().equals(report.balancer())
             ? ""
-            : " with " + report.balancer());
+            : " with " + report.balancer())
+        + ", codec "
+        + report.codec();
   }
 
   private static String formatHighest(Map<String, Double> values) {

@@ -22,14 +22,21 @@ public final class WorkloadApplication implements Application {
   private static volatile @Nullable TtlCache ttlCache;
 
   /** The {@code application.settings} of the cluster file. */
-  public record Settings(String workloadFile, double scale) {}
+  public record Settings(String workloadFile, double scale, WorkloadCodec codec) {}
 
   /** Returns the {@code application} section of a cluster file that runs {@code workloadFile}. */
-  public static Map<String, Object> createConfigSection(Path workloadFile, double scale) {
+  public static Map<String, Object> createConfigSection(
+      Path workloadFile, double scale, WorkloadCodec codec) {
     return Map.of(
         "class", WorkloadApplication.class.getName(),
         "settings",
-            Map.of("workload_file", workloadFile.toString(), "scale", Double.toString(scale)));
+            Map.of(
+                "workload_file",
+                workloadFile.toString(),
+                "scale",
+                Double.toString(scale),
+                "codec",
+                codec.name()));
   }
 
   /** Makes the handlers that this process registers later read through {@code cache}. */

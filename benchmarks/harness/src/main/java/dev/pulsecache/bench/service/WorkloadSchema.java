@@ -38,7 +38,12 @@ public final class WorkloadSchema {
   private final Map<String, TableSpec> routingTablesByService = new HashMap<>();
   private final IdentityHashMap<Step.Put, PutFunction> putFunctions = new IdentityHashMap<>();
 
+  /** Creates a schema for keys and routing, which are the same with every codec. */
   public WorkloadSchema(Workload workload) {
+    this(workload, WorkloadCodec.PADDING);
+  }
+
+  public WorkloadSchema(Workload workload, WorkloadCodec codec) {
     String entryService = workload.getEntryService().name();
     tables = workload.tables().stream().map(WorkloadSchema::createTable).toList();
     workload.endpoints().stream()
