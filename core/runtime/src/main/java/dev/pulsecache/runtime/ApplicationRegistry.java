@@ -147,6 +147,7 @@ public final class ApplicationRegistry implements Registry {
         table.getName(),
         new InitialValueFunction(
             "for the initial values of table " + table.getName(),
+            table.getVersion(),
             key -> table.getCodec().encode(function.apply(Key.decode(table, key)))));
   }
 

@@ -136,6 +136,7 @@ final class BatchEvaluator {
               Status.UNAVAILABLE,
               RowStamp.describeUnfinalizedStore(table.getName(), table.getVersion()));
         }
+        checkInitialVersion(key, table.getVersion(), writeRows);
         byte[] current = readValue(key, writeRows);
         functionListener.accept(function.name(), key);
         EncodedUpdates.Outcome update =
@@ -176,6 +177,9 @@ final class BatchEvaluator {
 
   private KeyValue applyPut(KeyValue row, RowWriter writer, Map<RowKey, KeyValue> writeRows) {
     var key = new RowKey(row.key());
+    if (row.value() != null && !writer.stamp().equals(RowStamp.NONE)) {
+      checkInitialVersion(key, writer.stamp().version(), writeRows);
+    }
     byte[] stored = null;
     if (mergesFields(row, writer)) {
       stored = readValue(key, writeRows);
@@ -186,6 +190,17 @@ final class BatchEvaluator {
         writer.replaceValue(
             Key.decodeTableName(row.key()), readStamp(key, writeRows), stored, row.value());
     return new KeyValue(row.key(), value, writer.stamp());
+  }
+
+  /** Refuses to replace an initial value of a later version, as if that version had written it. */
+  private void checkInitialVersion(RowKey key, int version, Map<RowKey, KeyValue> writeRows) {
+    InitialValueFunction function = registry.findInitialValueFunction(key.bytes());
+    if (function != null
+        && function.tableVersion() > version
+        && readStoredValue(key, writeRows) == null) {
+      new RowStamp(version, 0)
+          .checkVersion(new RowStamp(function.tableVersion(), 0), Key.decodeTableName(key.bytes()));
+    }
   }
 
   private static boolean mergesFields(KeyValue row, @Nullable RowWriter writer) {

@@ -116,6 +116,26 @@ final class RowStampTest extends StoreScenario {
   }
 
   @Test
+  void initialValueHasTheVersionOfTheStoresTable() {
+    cluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of(),
+            registry -> {
+              registerFunctions(registry);
+              registry.addInitialValues(OFFERS, _ -> OFFER);
+            });
+    var key = OLD_OFFERS.getKey(1);
+
+    assertRefused(store -> store.put(key, OLD_OFFER), "has version 2");
+    assertRefused(store -> store.update(key, SET_OLD_OFFER, OLD_OFFER), "has version 2");
+    runWithStore(store -> assertThat(store.get(OFFERS.getKey(1))).hasValue(OFFER));
+    runWithStore(store -> store.put(OFFERS.getKey(1), OFFER));
+  }
+
+  @Test
   void firstWriteOfAClientCarriesTheArgumentsFingerprint() {
     startOfferCluster(directory, 1);
     var oldFunction =
