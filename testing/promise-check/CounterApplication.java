@@ -10,7 +10,7 @@ import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,9 +76,7 @@ public final class CounterApplication implements Application {
     addRead("gateway.get_apply_count", CounterApplication::readApplyCount);
     addProxy("gateway.get_expiry", addRead("left.get_expiry", (context, request) -> {
       context.call(value, request);
-      long expiryMs = (System.currentTimeMillis() / EXPIRY_PERIOD_MS + 1) * EXPIRY_PERIOD_MS;
-      context.expireAt(Instant.ofEpochMilli(expiryMs));
-      return expiryMs;
+      return context.getClock().getTime(Duration.ofMillis(EXPIRY_PERIOD_MS)).toEpochMilli() + EXPIRY_PERIOD_MS;
     }));
     addProxy("gateway.get_nonce", addRead("right.get_nonce", (context, request) -> {
       context.call(value, request);

@@ -58,13 +58,13 @@ final class MemberUse {
     return new Violation(
         failure == null ? Violation.Kind.UNLISTED_CALL : Violation.Kind.UNCHECKED_CODE,
         member,
-        "%s uses %s, %s. %s"
+        "%s uses %s, %s. %s To permit that member everywhere, add \"%2$s\" instead."
             .formatted(
                 location.getMemberName(),
                 member,
                 failure == null
                     ? "which is not known to be deterministic or tracked"
                     : "whose class cannot be checked, because " + failure,
-                policy.profile.describeDeclaration(member)));
+                policy.profile.describeDeclaration(location.getMemberName())));
   }
 }

@@ -127,7 +127,9 @@ class CheckedRunTest {
   void namesUnlistedCallAndItsDeclaration() {
     assertThat(findViolation(() -> Instant.now()).message())
         .contains(PREFIX + ".namesUnlistedCallAndItsDeclaration uses java.time.Instant.now")
-        .contains("add \"java.time.Instant.now\" to application.trusted_calls");
+        .contains(
+            ".namesUnlistedCallAndItsDeclaration\" to application.trusted_calls",
+            "add \"java.time.Instant.now\" instead");
     assertThat(findViolation(() -> Instant.now(), "java.time.Instant.now")).isNull();
     assertThat(findViolation(() -> Instant.now(), PREFIX + ".namesUnlistedCallAndItsDeclaration"))
         .isNull();
@@ -136,8 +138,8 @@ class CheckedRunTest {
   @Test
   void refusesMethodReferences() {
     assertThat(findMember(() -> CLOCK.getAsLong())).isEqualTo("java.lang.System.nanoTime");
-    assertThat(findMember(() -> List.of("a").stream().map(System::getenv).toList()))
-        .isEqualTo("java.lang.System.getenv");
+    assertThat(findMember(() -> List.of("a").stream().map(System::getProperty).toList()))
+        .isEqualTo("java.lang.System.getProperty");
     assertThat(findMember(new EntryPoints().reference)).isEqualTo("java.time.Instant.now");
   }
 

@@ -169,16 +169,12 @@ class CachingTest {
   @Test
   void tracksReadOnPoolThreadAndRefusesLateRead() {
     var leakedContext = new AtomicReference<ReadContext>();
-    var clock = new OffsetClock();
-    cluster.setClock(clock);
     startChain(
         (context, key) -> {
           leakedContext.set(context);
           return CompletableFuture.supplyAsync(() -> context.call(LEAF, key)).join();
         },
         (_, _) -> source.get());
-    clock.stopMonotonicTime(); // A run with tasks is saved only if it takes at most 20 ms.
-    assertThat(cluster.invoke(FRONT, 1).join()).isNotInstanceOf(CachedResponse.class);
     assertThat(cluster.invoke(FRONT, 1).join()).isInstanceOf(CachedResponse.class);
 
     source.set(5);

@@ -8,15 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
 final class OffsetClock implements Clock {
   final AtomicLong monotonicOffsetNs = new AtomicLong();
   final AtomicLong epochOffsetMs = new AtomicLong();
-  private volatile long stopTimeNs = Long.MAX_VALUE;
-
-  void stopMonotonicTime() {
-    stopTimeNs = SystemClock.INSTANCE.getMonotonicNs();
-  }
 
   @Override
   public long getMonotonicNs() {
-    return Math.min(SystemClock.INSTANCE.getMonotonicNs(), stopTimeNs) + monotonicOffsetNs.get();
+    return SystemClock.INSTANCE.getMonotonicNs() + monotonicOffsetNs.get();
   }
 
   @Override

@@ -38,6 +38,8 @@ final class UntrackedCluster implements AutoCloseable {
   public static final class CounterApplication implements Application {
     @Override
     public void register(Registry registry) {
+      // A false declaration, which only the audit can detect.
+      registry.addTrustedCalls(AtomicInteger.class.getName() + ".*");
       var counter = new AtomicInteger();
       registry.addRead(UNTRACKED, (_, _) -> counter.incrementAndGet());
       registry.addRead(INNER, (_, key) -> key);
