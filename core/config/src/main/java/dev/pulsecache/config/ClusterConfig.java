@@ -31,6 +31,7 @@ public record ClusterConfig(
     @Nullable ApplicationConfig application,
     Map<String, ServiceConfig> services,
     StoreConfig store,
+    Zones zones,
     CacheModes cacheModes,
     double auditSampleRate,
     boolean earlyCutoffEnabled,
@@ -49,6 +50,7 @@ public record ClusterConfig(
         application,
         services,
         store,
+        zones,
         modes,
         auditSampleRate,
         earlyCutoffEnabled,
@@ -75,6 +77,48 @@ public record ClusterConfig(
         .flatMap(service -> service.instances().stream())
         .map(instance -> Objects.requireNonNull(instance.httpAddress()))
         .toList();
+  }
+
+  /**
+   * Like {@link #getProcess}, for the process that this JVM runs.
+   *
+   * @param zoneOption replaces {@link Zones#VARIABLE}. Either sets the zone of an instance of a DNS
+   *     service, and must agree with the file for a listed process.
+   */
+  public ProcessConfig getOwnProcess(String id, @Nullable String zoneOption) {
+    ProcessConfig process = getProcess(id);
+    String zone =
+        zoneOption != null ? zoneOption : System.getenv().getOrDefault(Zones.VARIABLE, "");
+    String source = zoneOption != null ? "--zone" : Zones.VARIABLE;
+    boolean isListed = getProcesses().contains(process);
+    if (zone.equals(process.zone()) || (zone.isEmpty() && (isListed || zones.isEmpty()))) {
+      return process;
+    }
+    if (isListed || !(process instanceof InstanceConfig instance)) {
+      throw new InvalidInputException(
+          "%s is \"%s\", but the cluster file lists %s %s"
+              .formatted(
+                  source,
+                  zone,
+                  id,
+                  process.zone() == null ? "without a zone" : "in the zone " + process.zone()));
+    }
+    if (zones.isEmpty() ? !MembershipCodec.isName(zone) : !zones.names().contains(zone)) {
+      throw new InvalidInputException(
+          "%s: expected %s as the zone of %s, found \"%s\""
+              .formatted(
+                  source,
+                  zones.isEmpty() ? MembershipCodec.NAME_RULE : "one of " + zones.names(),
+                  id,
+                  zone));
+    }
+    return new InstanceConfig(
+        id,
+        instance.service(),
+        instance.linkAddress(),
+        instance.adminAddress(),
+        instance.httpAddress(),
+        zone);
   }
 
   /**

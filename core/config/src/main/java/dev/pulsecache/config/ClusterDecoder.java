@@ -20,13 +20,15 @@ final class ClusterDecoder {
     YamlNode name = root.get("name").orDefault("pulse");
     MembershipCodec.checkName(name, name.asString());
     SecurityConfig security = decodeSecurity(root.get("security"));
-    var membership = new MembershipCodec(security);
+    var zones = new ZoneDecoder(root.get("zones"));
+    var membership = new MembershipCodec(security, zones);
     return new ClusterConfig(
         name.asString(),
         stateDirectoryId,
         decodeApplication(root.get("application")),
         membership.decodeServices(root.get("services")),
         membership.decodeStore(root.get("store")),
+        zones.finishZones(),
         decodeCacheModes(root),
         root.get("audit_sample_rate").orDefault(0.001).asDouble(0, 1),
         root.get("early_cutoff").orDefault(true).asBoolean(),

@@ -13,8 +13,19 @@ public record InstanceConfig(
     String service,
     Address linkAddress,
     Address adminAddress,
-    @Nullable Address httpAddress)
+    @Nullable Address httpAddress,
+    @Nullable String zone)
     implements ProcessConfig {
+  /** Creates an instance without a zone. */
+  public InstanceConfig(
+      String id,
+      String service,
+      Address linkAddress,
+      Address adminAddress,
+      @Nullable Address httpAddress) {
+    this(id, service, linkAddress, adminAddress, httpAddress, null);
+  }
+
   @Override
   public List<Address> getAddresses() {
     return httpAddress == null

@@ -18,24 +18,31 @@ import java.util.regex.Pattern;
 
 /** Decodes, validates and encodes the {@code services} and {@code store} of one cluster file. */
 final class MembershipCodec {
+  static final String NAME_RULE = "a name of at most 128 ASCII letters, digits, \"_\" and \"-\"";
   private static final Pattern NAME = Pattern.compile("\\w[\\w-]{0,127}");
   private static final int MAX_LOCAL_INSTANCE_COUNT = 10_000;
 
   private final SecurityConfig security;
+  private final ZoneDecoder zones;
   private final Set<String> ids = new HashSet<>();
 
   /** The id of the process that uses each address, and each data directory of each host. */
   private final Map<Object, String> resourceOwners = new HashMap<>();
 
-  MembershipCodec(SecurityConfig security) {
+  MembershipCodec(SecurityConfig security, ZoneDecoder zones) {
+    this.zones = zones;
     this.security = security;
   }
 
   /** Names become file names, URL path segments and metric labels. */
   static void checkName(YamlNode node, String name) {
-    if (!NAME.matcher(name).matches()) {
-      node.reportError("expected a name of at most 128 ASCII letters, digits, \"_\" and \"-\"");
+    if (!isName(name)) {
+      node.reportError("expected " + NAME_RULE);
     }
+  }
+
+  static boolean isName(String text) {
+    return NAME.matcher(text).matches();
   }
 
   static void rejectCounts(YamlNode root, ClusterConfig config) {
@@ -124,6 +131,9 @@ final class MembershipCodec {
   private static Map<String, String> encodeProcess(ProcessConfig process) {
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("id", process.id());
+    if (process.zone() != null) {
+      fields.put("zone", process.zone());
+    }
     fields.put("link", process.linkAddress().toString());
     fields.put("admin", process.adminAddress().toString());
     return fields;
@@ -194,7 +204,8 @@ final class MembershipCodec {
         service,
         decodeAddress(id, node.get("link")),
         decodeAddress(id, node.get("admin")),
-        entry ? decodeAddress(id, http) : null);
+        entry ? decodeAddress(id, http) : null,
+        zones.decodeZone(node.get("zone")));
   }
 
   private ReplicaConfig decodeReplica(int shardIndex, YamlNode node) {
@@ -209,7 +220,8 @@ final class MembershipCodec {
         link,
         decodeAddress(id, node.get("raft")),
         decodeAddress(id, node.get("admin")),
-        dataDirectory);
+        dataDirectory,
+        zones.decodeZone(node.get("zone")));
   }
 
   private String decodeId(YamlNode node) {

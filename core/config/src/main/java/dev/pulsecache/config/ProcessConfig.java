@@ -1,6 +1,7 @@
 package dev.pulsecache.config;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One operating-system process of a cluster. */
 public sealed interface ProcessConfig permits InstanceConfig, ReplicaConfig {
@@ -12,6 +13,9 @@ public sealed interface ProcessConfig permits InstanceConfig, ReplicaConfig {
 
   /** Where {@code /healthz}, {@code /readyz} and {@code /metrics} are served. */
   Address adminAddress();
+
+  /** The availability zone; null if the cluster uses none. */
+  @Nullable String zone();
 
   /** Returns every address on which the process listens. */
   List<Address> getAddresses();

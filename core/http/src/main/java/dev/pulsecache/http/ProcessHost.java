@@ -4,6 +4,7 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
@@ -116,6 +117,16 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
       registerExpiry(registry, "authority", credentials::getAuthorityExpiry);
       Gauge.builder("pulse.tls.reload.failed", () -> credentials.hasReloadFailed() ? 1 : 0)
           .description("Whether the TLS files on disk are unusable, so that older ones are in use")
+          .register(registry);
+    }
+  }
+
+  /** Registers the gauge whose label names the zone of {@code process}, if it has one. */
+  public static void registerZone(MeterRegistry registry, ProcessConfig process) {
+    if (process.zone() != null) {
+      Gauge.builder("pulse.zone.info", () -> 1)
+          .tag("zone", process.zone())
+          .description("The availability zone of this process")
           .register(registry);
     }
   }

@@ -53,6 +53,9 @@ final class StatusCommand extends ClusterCommand {
 
   private static ObjectNode describeProcess(ProcessStatus status, SecurityConfig security) {
     ObjectNode row = JsonNodeFactory.instance.objectNode().put("id", status.process().id());
+    if (status.process().zone() != null) {
+      row.put("zone", status.process().zone());
+    }
     switch (status.process()) {
       case InstanceConfig instance -> {
         row.put("kind", "service").put("service", instance.service());
@@ -75,11 +78,18 @@ final class StatusCommand extends ClusterCommand {
         .put("admin_url", security.getAdminScheme() + "://" + status.process().adminAddress());
   }
 
+  private static int measureWidth(List<ObjectNode> rows, String field) {
+    return rows.stream().mapToInt(row -> row.path(field).asString("").length()).max().orElse(0);
+  }
+
   private static void printTable(List<ObjectNode> rows) {
-    int idWidth = rows.stream().mapToInt(row -> row.path("id").asString().length()).max().orElse(2);
-    String format = "%-" + idWidth + "s  %7s  %-13s  %-14s  %-7s  %-22s  %s";
+    int idWidth = Math.max(2, measureWidth(rows, "id"));
+    int zoneWidth = measureWidth(rows, "zone");
+    // A cluster without zones has no such column.
+    String zoneFormat = zoneWidth == 0 ? "%.0s" : "  %-" + Math.max(4, zoneWidth) + "s";
+    String format = "%-" + idWidth + "s" + zoneFormat + "  %7s  %-13s  %-14s  %-7s  %-22s  %s";
     System.out.println(
-        format.formatted("ID", "PID", "STATE", "COMMIT", "VERSION", "ADMIN", "HTTP"));
+        format.formatted("ID", "ZONE", "PID", "STATE", "COMMIT", "VERSION", "ADMIN", "HTTP"));
     for (ObjectNode row : rows) {
       String state = row.hasNonNull("pid") ? "not ready" : "stopped";
       if (row.path("ready").asBoolean()) {
@@ -91,6 +101,7 @@ final class StatusCommand extends ClusterCommand {
       String line =
           format.formatted(
               row.path("id").asString(),
+              row.path("zone").asString(""),
               row.hasNonNull("pid") ? row.path("pid") : "-",
               state,
               row.hasNonNull("commit") ? row.path("commit").asString() : "-",

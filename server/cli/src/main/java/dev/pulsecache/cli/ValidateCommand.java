@@ -3,7 +3,11 @@ package dev.pulsecache.cli;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -27,5 +31,17 @@ public class ValidateCommand implements Runnable {
     System.out.printf(
         "Cluster %s is valid. Services: %d, store shards: %d.%n",
         config.name(), config.services().size(), config.store().shardCount());
+    Map<String, List<Integer>> shardsByZone = new TreeMap<>();
+    for (int shard = 0; shard < config.store().shardCount(); shard++) {
+      Optional<String> zone = config.zones().findMajorityZone(config.store(), shard);
+      if (zone.isPresent()) {
+        shardsByZone.computeIfAbsent(zone.get(), _ -> new ArrayList<>()).add(shard);
+      }
+    }
+    shardsByZone.forEach(
+        (zone, shards) ->
+            System.err.printf(
+                "Warning: %s: the zone %s has a majority of the replicas of the shards %s, so its loss stops them. Put each replica of a shard in another zone.%n",
+                file, zone, shards));
   }
 }

@@ -38,7 +38,7 @@ public final class ProcessRunner {
    * Serves until SIGTERM or SIGINT, drains, and exits the JVM: with status 0, with 1 after a
    * failure, or with 2 for invalid input.
    *
-   * @param arguments {@code --config FILE --id ID}
+   * @param arguments {@code --config FILE --id ID [--zone ZONE]}
    */
   public static void runMain(
       String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory) {
@@ -70,8 +70,11 @@ public final class ProcessRunner {
   private static void runProcess(
       String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory)
       throws Throwable {
-    if (arguments.length != 4 || !arguments[0].equals("--config") || !arguments[2].equals("--id")) {
-      throw new InvalidInputException("expected the arguments --config FILE --id ID");
+    boolean hasZone = arguments.length == 6 && arguments[4].equals("--zone");
+    if ((arguments.length != 4 && !hasZone)
+        || !arguments[0].equals("--config")
+        || !arguments[2].equals("--id")) {
+      throw new InvalidInputException("expected the arguments --config FILE --id ID [--zone ZONE]");
     }
     LauncherAttachment.applyToCurrentProcess();
     var stopRequest = new CountDownLatch(1);
@@ -81,7 +84,7 @@ public final class ProcessRunner {
     Path clusterFile = Path.of(arguments[1]);
     var watcher = new ClusterFileWatcher(clusterFile);
     ClusterConfig config = watcher.getConfig();
-    ProcessConfig processConfig = config.getProcess(arguments[3]);
+    ProcessConfig processConfig = config.getOwnProcess(arguments[3], hasZone ? arguments[5] : null);
     ReplicaHistory history =
         processConfig instanceof ReplicaConfig replica
             ? new ReplicaHistory(

@@ -120,6 +120,7 @@ public final class PulseProcess implements AutoCloseable {
         host.addCloseAction(LeaderWarmUp.startInBackground(warmUpOptions)::interrupt);
       }
       var process = new PulseProcess(host, role, processConfig.adminAddress(), history);
+      ProcessHost.registerZone(host.getMeterRegistry(), processConfig);
       if (processConfig instanceof InstanceConfig instance) {
         ServiceNode node = process.findServiceNode().orElseThrow();
         process.cacheState =

@@ -3,12 +3,14 @@ package dev.pulsecache.store;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a leader hands over to its shard's first listed replica, so that the cluster file
  * can spread leaders over machines. A handover delays writes while every grant is reclaimed, so it
- * needs a stable target on another host and a nearly empty cache, and is rate-limited.
+ * needs a stable target on another host or in another zone and a nearly empty cache, and is
+ * rate-limited.
  */
 final class LeaderPreference {
   private static final int MAX_GRANT_COUNT = 1000;
@@ -22,7 +24,9 @@ final class LeaderPreference {
   LeaderPreference(ShardConfig shard, ReplicaConfig local, long nowNs) {
     ReplicaConfig preferred = shard.replicas().getFirst();
     this.preferredId = preferred.id();
-    this.isOnAnotherHost = !preferred.linkAddress().host().equals(local.linkAddress().host());
+    this.isOnAnotherHost =
+        !preferred.linkAddress().host().equals(local.linkAddress().host())
+            || !Objects.equals(preferred.zone(), local.zone());
     this.nextHandoverNs = nowNs + STABLE_NS;
   }
 

@@ -125,6 +125,7 @@ record WarmUpCluster(VolatileLog log, ServiceNode client) {
             List.of(new ShardConfig(0, List.of(replica))),
             StoreConfig.ShardCreation.NEVER,
             /* syncRecordDirectory= */ null),
+        defaults.zones(),
         defaults.cacheModes(),
         0,
         defaults.earlyCutoffEnabled(),

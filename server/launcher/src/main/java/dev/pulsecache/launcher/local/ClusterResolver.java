@@ -13,6 +13,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
+import dev.pulsecache.config.Zones;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,10 +41,12 @@ final class ClusterResolver {
     ClusterConfig config = file.getConfig();
     loadPreviousProcesses(config);
     List<ProcessConfig> processes = new ArrayList<>(config.getProcesses());
-    processes.addAll(createReplicas(config.store().shards().size(), config.store().shardCount()));
+    processes.addAll(
+        createReplicas(
+            config.store().shards().size(), config.store().shardCount(), config.zones()));
     for (ServiceConfig service : config.services().values()) {
       for (int index = 0; index < service.localInstanceCount(); index++) {
-        processes.add(createInstance(service, index));
+        processes.add(createInstance(service, index, config.zones()));
       }
     }
     StoreConfig store = requireNonNullElse(previousConfig, config).store();
@@ -52,28 +55,32 @@ final class ClusterResolver {
   }
 
   /** A shard that was removed earlier returns with its replica ids and data directories. */
-  List<ReplicaConfig> createAddedReplicas(int firstShardIndex, int shardCount) throws IOException {
+  List<ReplicaConfig> createAddedReplicas(int firstShardIndex, int shardCount, Zones zones)
+      throws IOException {
     DataLocations locations = DataLocations.loadUnmoved(state);
     List<ReplicaConfig> replicas = new ArrayList<>();
     for (int shard = firstShardIndex; shard < shardCount; shard++) {
       List<String> ids = locations.listReplicaIds(shard);
       if (ids.size() == ShardConfig.REPLICA_COUNT) {
-        for (String id : ids) {
+        for (int position = 0; position < ids.size(); position++) {
+          int index = zones.selectReplicaIndex(shard, position);
+          String id = ids.get(index);
           Path dataDirectory = requireNonNull(locations.findEntry(id)).paths().getLast();
-          replicas.add(createReplica(id, shard, dataDirectory));
+          replicas.add(createReplica(id, shard, dataDirectory, zones.selectZone(index)));
         }
       } else {
-        replicas.addAll(createReplicas(shard, shard + 1));
+        replicas.addAll(createReplicas(shard, shard + 1, zones));
       }
     }
     return replicas;
   }
 
-  private List<ReplicaConfig> createReplicas(int firstShardIndex, int shardCount)
+  private List<ReplicaConfig> createReplicas(int firstShardIndex, int shardCount, Zones zones)
       throws IOException {
     List<ReplicaConfig> replicas = new ArrayList<>();
     for (int shard = firstShardIndex; shard < shardCount; shard++) {
-      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
+      for (int position = 0; position < ShardConfig.REPLICA_COUNT; position++) {
+        int index = zones.selectReplicaIndex(shard, position);
         String id = "store-" + shard + "-" + index;
         replicas.add(
             createReplica(
@@ -81,21 +88,23 @@ final class ClusterResolver {
                 shard,
                 previousProcesses.get(id) instanceof ReplicaConfig previous
                     ? previous.dataDirectory()
-                    : state.getDataDirectory(id)));
+                    : state.getDataDirectory(id),
+                zones.selectZone(index)));
       }
     }
     return replicas;
   }
 
-  private ReplicaConfig createReplica(String id, int shardIndex, Path dataDirectory)
-      throws IOException {
+  private ReplicaConfig createReplica(
+      String id, int shardIndex, Path dataDirectory, @Nullable String zone) throws IOException {
     return new ReplicaConfig(
         id,
         shardIndex,
         chooseAddress(id, 0),
         chooseAddress(id, 1),
         chooseAddress(id, 2),
-        dataDirectory);
+        dataDirectory,
+        zone);
   }
 
   /** Returns the state directory's cluster file as {@link #resolveCounts} found it. */
@@ -107,7 +116,7 @@ final class ClusterResolver {
     return service + "-" + index;
   }
 
-  InstanceConfig createInstance(ServiceConfig service, int index) throws IOException {
+  InstanceConfig createInstance(ServiceConfig service, int index, Zones zones) throws IOException {
     String id = formatInstanceId(service.name(), index);
     Address http = null;
     if (service.localHttpPort() != 0) {
@@ -115,7 +124,13 @@ final class ClusterResolver {
     } else if (service.entry()) {
       http = chooseAddress(id, 2);
     }
-    return new InstanceConfig(id, service.name(), chooseAddress(id, 0), chooseAddress(id, 1), http);
+    return new InstanceConfig(
+        id,
+        service.name(),
+        chooseAddress(id, 0),
+        chooseAddress(id, 1),
+        http,
+        zones.selectZone(index));
   }
 
   private void loadPreviousProcesses(ClusterConfig config) {

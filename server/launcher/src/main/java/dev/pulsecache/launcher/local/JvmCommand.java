@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Builds the command line of a cluster process, with JVM options that suit many per machine.
@@ -66,8 +67,13 @@ public final class JvmCommand {
     userOptions.addAll(options.jvmOptions());
 
     List<String> command = new ArrayList<>();
-    if (!options.cpuList().isEmpty()) {
-      command.addAll(List.of("taskset", "--cpu-list", options.cpuList()));
+    List<Integer> cores = options.listCores(config.zones(), process);
+    if (!cores.isEmpty()) {
+      command.addAll(
+          List.of(
+              "taskset",
+              "--cpu-list",
+              cores.stream().map(String::valueOf).collect(Collectors.joining(","))));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_OPTIONS);
@@ -84,7 +90,7 @@ public final class JvmCommand {
       if (process.linkAddress().isLoopback()) {
         command.add("-Dpulse.coreTable=/dev/shm/pulse-cores-" + System.getProperty("user.name"));
         // Code on a pinned event loop would otherwise count one processor.
-        command.add("-XX:ActiveProcessorCount=" + options.countCores());
+        command.add("-XX:ActiveProcessorCount=" + (cores.isEmpty() ? coreCount : cores.size()));
       }
     }
     command.addAll(

@@ -1,6 +1,8 @@
 package dev.pulsecache.launcher.local;
 
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.Zones;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,8 @@ import java.util.stream.IntStream;
  * How the processes of a cluster are started. Kept in the state directory for later restarts.
  *
  * @param mainClassName a class on this JVM's classpath that takes {@code --config FILE --id ID}
- * @param cpuList the CPU affinity in {@code taskset} syntax, such as {@code 0-23}; empty for none
+ * @param cpuList the CPU affinity in {@code taskset} syntax, such as {@code 0-23}; empty for none.
+ *     The zones of a cluster get equal, disjoint parts of it.
  * @param hosts only processes whose link address has one of these hosts are started; empty for all
  * @param jvmOptions appended after the default options and those of the cluster file
  */
@@ -56,11 +59,20 @@ public record LaunchOptions(
         jvmOptions);
   }
 
-  /** Returns the number of cores that each process may use. */
-  int countCores() {
-    return cpuList.isEmpty()
-        ? Runtime.getRuntime().availableProcessors()
-        : parseCpuList(cpuList).size();
+  /** Returns the cores to which {@code process} is pinned; empty if it is not. */
+  List<Integer> listCores(Zones zones, ProcessConfig process) {
+    List<Integer> cores = parseCpuList(cpuList);
+    if (cores.isEmpty() || process.zone() == null) {
+      return cores;
+    }
+    if (cores.size() < zones.getCount()) {
+      throw new InvalidInputException(
+          "each of %d zones needs its own core, but the servers have only the cores %s"
+              .formatted(zones.getCount(), cores));
+    }
+    int index = zones.names().indexOf(process.zone());
+    return cores.subList(
+        index * cores.size() / zones.getCount(), (index + 1) * cores.size() / zones.getCount());
   }
 
   /** Returns the cores of a list of numbers and ranges, such as {@code 0-3,8}. */

@@ -242,6 +242,13 @@ public final class LocalCluster implements AutoCloseable {
     return controller.startOne(config, process);
   }
 
+  /** Starts the processes at the same moment, as machines do that return together, and waits. */
+  public void startProcessesAtOnce(List<String> ids) throws IOException, InterruptedException {
+    List<ProcessConfig> processes =
+        prepareStart(() -> ids.stream().map(id -> config.getProcess(checkLocal(id))).toList());
+    controller.startAtOnce(config, processes);
+  }
+
   private void startProcesses(Supplier<List<ProcessConfig>> selection)
       throws IOException, InterruptedException {
     List<ProcessConfig> processes = prepareStart(selection);
@@ -309,6 +316,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends SIGKILL and waits until the process has exited. */
   public void killProcess(String id) throws IOException, InterruptedException {
     controller.killAll(List.of(checkId(id)));
+  }
+
+  /** Sends SIGKILL to all, and then waits until they have exited. */
+  public void killProcesses(List<String> ids) throws IOException, InterruptedException {
+    controller.killAll(ids.stream().map(this::checkId).toList());
   }
 
   /** Sends SIGSTOP. */
@@ -382,7 +394,8 @@ public final class LocalCluster implements AutoCloseable {
     processes.removeIf(
         process -> process instanceof ReplicaConfig replica && replica.shardIndex() >= shardCount);
     processes.addAll(
-        new ClusterResolver(state).createAddedReplicas(store.shardCount(), shardCount));
+        new ClusterResolver(state)
+            .createAddedReplicas(store.shardCount(), shardCount, file.getConfig().zones()));
     ClusterFile resized =
         file.withInitialShardCount(store.initialShardCount()).withProcesses(processes);
     resized.write(state.getClusterFile());
@@ -432,7 +445,8 @@ public final class LocalCluster implements AutoCloseable {
     processes.removeAll(service.instances().stream().skip(instanceCount).toList());
     for (int index = 0, count = service.instances().size(); count < instanceCount; index++) {
       if (!usedIds.contains(ClusterResolver.formatInstanceId(serviceName, index))) {
-        processes.add(new ClusterResolver(state).createInstance(service, index));
+        processes.add(
+            new ClusterResolver(state).createInstance(service, index, file.getConfig().zones()));
         count++;
       }
     }

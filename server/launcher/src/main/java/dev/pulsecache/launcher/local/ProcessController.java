@@ -63,7 +63,13 @@ final class ProcessController {
    */
   void startAll(ClusterConfig config, List<? extends ProcessConfig> processes)
       throws IOException, InterruptedException {
-    startAll(config, processes, /* waitsForPeers= */ true);
+    startAll(config, processes, /* waitsForPeers= */ true, startPermits);
+  }
+
+  /** Like {@link #startAll}, without its limit on the JVMs that are loading classes. */
+  void startAtOnce(ClusterConfig config, List<ProcessConfig> processes)
+      throws IOException, InterruptedException {
+    startAll(config, processes, /* waitsForPeers= */ true, new Semaphore(processes.size()));
   }
 
   /**
@@ -80,19 +86,23 @@ final class ProcessController {
         stoppedIds.add(peer.id());
       }
     }
-    startAll(config, List.of(process), stoppedIds.isEmpty());
+    startAll(config, List.of(process), stoppedIds.isEmpty(), startPermits);
     stoppedIds.addAll(listStoppedPeerIds(config, process));
     return stoppedIds;
   }
 
   private void startAll(
-      ClusterConfig config, List<? extends ProcessConfig> processes, boolean waitsForPeers)
+      ClusterConfig config,
+      List<? extends ProcessConfig> processes,
+      boolean waitsForPeers,
+      Semaphore permits)
       throws IOException, InterruptedException {
     Queue<String> startedIds = new ConcurrentLinkedQueue<>();
     try {
       List<Startup> startups =
           ConcurrentTasks.runAll(
-              processes, (ProcessConfig process) -> startProcess(config, process, startedIds));
+              processes,
+              (ProcessConfig process) -> startProcess(config, process, startedIds, permits));
       // A sidecar is not ready until its application runs, which the user may start later.
       ConcurrentTasks.runAll(
           startups,
@@ -199,9 +209,9 @@ final class ProcessController {
   }
 
   private Startup startProcess(
-      ClusterConfig config, ProcessConfig process, Queue<String> startedIds)
+      ClusterConfig config, ProcessConfig process, Queue<String> startedIds, Semaphore permits)
       throws IOException, InterruptedException {
-    startPermits.acquire();
+    permits.acquire();
     try {
       var startup = new Startup(process, state.getLogFile(process.id()).toFile().length());
       state.runLocked(
@@ -215,7 +225,7 @@ final class ProcessController {
       waitForReport(startup, _ -> true);
       return startup;
     } finally {
-      startPermits.release();
+      permits.release();
     }
   }
 
