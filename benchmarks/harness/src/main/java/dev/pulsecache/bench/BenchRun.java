@@ -99,6 +99,9 @@ record BenchRun(
     try (BenchCluster servers = startServers();
         var history = new HistoryWriter(directory.path.resolve(HISTORY_FILE))) {
       CpuLayout.setOwnAffinity(setup.cpus.getGeneratorCpus());
+      try (var inspector = new ClusterInspector(servers::getConfig)) {
+        inspector.waitForPreferredLeaders(setup.progressLog);
+      }
       driveCluster(servers, history)
           .createReport(baseline)
           .writeJson(directory.path.resolve(RunHistories.REPORT_FILE));
@@ -144,7 +147,8 @@ record BenchRun(
                 TrafficShare.ALL);
         var injector = new FaultInjector(workload, servers, inspector, clock, setup.progressLog)) {
       double roundTripMs = inspector.measureRoundTripMs();
-      var measurements = new Measurements(generator.getStatistics(), usage);
+      var measurements =
+          new Measurements(generator.getStatistics(), usage, servers.getConfig().zones());
       injector.scheduleFaults(workload.faults(), false);
       injector.scheduleFaults(randomFaults, true);
       GoodputResult search = null;
@@ -178,6 +182,7 @@ record BenchRun(
           processCount,
           setup.cpus.serverCoreCount(),
           roundTripMs,
+          setup.deployment.zoneRoundTrip(),
           search == null ? workload.durationS() : endS,
           measurements,
           faults,

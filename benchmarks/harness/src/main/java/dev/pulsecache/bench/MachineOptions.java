@@ -19,7 +19,8 @@ final class MachineOptions {
   BenchRun.Setup createSetup(
       WorkloadDeployment deployment, @Nullable ServerBuild serverBuild, Balancing balancing)
       throws IOException {
-    return new BenchRun.Setup(
-        deployment, serverBuild, CpuLayout.create(serverCoreCount), balancing, System.err::println);
+    CpuLayout cpus = CpuLayout.create(serverCoreCount);
+    cpus.checkZones(deployment.getZones());
+    return new BenchRun.Setup(deployment, serverBuild, cpus, balancing, System.err::println);
   }
 }

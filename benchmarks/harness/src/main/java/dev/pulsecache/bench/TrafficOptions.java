@@ -60,6 +60,7 @@ public final class TrafficOptions {
       throw new InvalidInputException(
           workloadFiles.getFirst() + ": streams: expected at least one stream");
     }
+    ZoneSettings.checkFaults(deployment.workloadFile().workload(), deployment.getZones());
     return deployment;
   }
 

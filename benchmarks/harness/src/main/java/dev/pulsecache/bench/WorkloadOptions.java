@@ -1,10 +1,11 @@
 package dev.pulsecache.bench;
 
+import dev.pulsecache.bench.cluster.CpuLayout;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.service.WorkloadCodec;
-import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.launcher.local.LaunchOptions;
 import dev.pulsecache.launcher.local.LocalCluster;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.Workload;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -55,6 +55,15 @@ public final class WorkloadOptions {
               + " service instances, rounded up.")
   @Nullable Integer shardCount;
 
+  @Option(names = "--zones", paramLabel = "N", description = ZoneSettings.ZONES_DESCRIPTION)
+  @Nullable String zones;
+
+  @Option(
+      names = "--zone-round-trip",
+      paramLabel = "DURATION",
+      description = ZoneSettings.ROUND_TRIP_DESCRIPTION)
+  @Nullable String zoneRoundTrip;
+
   @Option(
       names = "--base-config",
       paramLabel = "FILE",
@@ -72,10 +81,14 @@ public final class WorkloadOptions {
   public LocalCluster startDetached(List<Path> workloadFiles, Path stateDirectory)
       throws IOException, InterruptedException {
     WorkloadDeployment deployment = createDeployment(workloadFiles, 1, null, null);
+    LaunchOptions options = deployment.createLaunchOptions(false);
+    if (!deployment.getZones().isEmpty()) {
+      CpuLayout cpus = CpuLayout.create(null).withoutGenerator();
+      cpus.checkZones(deployment.getZones());
+      options = options.withCpuList(cpus.getServerCpuList());
+    }
     return LocalCluster.startDetached(
-        stateDirectory,
-        deployment.createClusterFile(stateDirectory),
-        deployment.createLaunchOptions(false));
+        stateDirectory, deployment.createClusterFile(stateDirectory), options);
   }
 
   WorkloadDeployment createDeployment(
@@ -86,9 +99,17 @@ public final class WorkloadOptions {
     checkRange("--scale", scale, 1e-9, 1e6);
     checkRange("--min-instances", minInstanceCount, 1, 10_000);
     checkRange("--shards", shardCount, 1, 1024);
+    var zoneSettings = ZoneSettings.parseOptions(zones, zoneRoundTrip, baseConfigFile);
     var file =
         WorkloadFile.read(
-            workloadFiles, new Overrides(scale, minInstanceCount, rateFactor, durationS, warmupS));
+            workloadFiles,
+            new Overrides(
+                scale,
+                minInstanceCount,
+                rateFactor,
+                durationS,
+                warmupS,
+                zoneSettings.getZones().getCount()));
     int instanceCount =
         file.workload().services().stream().mapToInt(Workload.Service::instanceCount).sum();
     return new WorkloadDeployment(
@@ -96,7 +117,8 @@ public final class WorkloadOptions {
         mode,
         codec,
         Objects.requireNonNullElse(shardCount, Math.ceilDiv(instanceCount, INSTANCES_PER_SHARD)),
-        baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
+        zoneSettings.baseFile(),
+        zoneSettings.roundTrip(),
         List.copyOf(jvmOptions));
   }
 

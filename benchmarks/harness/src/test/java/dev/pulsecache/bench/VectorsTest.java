@@ -110,7 +110,13 @@ class VectorsTest {
     }
     ClusterConfig config =
         new WorkloadDeployment(
-                file, mode, WorkloadCodec.PADDING, 1, ClusterFile.of(Map.of()), List.of())
+                file,
+                mode,
+                WorkloadCodec.PADDING,
+                1,
+                ClusterFile.of(Map.of()),
+                Duration.ZERO,
+                List.of())
             .createClusterFile(directory)
             .withField("request_timeout", "60s")
             .withProcesses(members)

@@ -1,8 +1,12 @@
 package dev.pulsecache.workload;
 
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.workload.expression.ListValue;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
@@ -45,8 +49,13 @@ public record Fault(
   /** SIGSTOP, then SIGCONT. */
   public record Pause() implements Action {}
 
-  /** Drops the packets that peers send to the target and, if bidirectional, those that it sends. */
-  public record Partition(boolean isBidirectional) implements Action {}
+  /**
+   * Drops the packets that peers send to the target and, if bidirectional, those that it sends. The
+   * peers of a {@link Zone} are the other zones.
+   *
+   * @param cutsBalancer whether the load balancer loses a zone too
+   */
+  public record Partition(boolean isBidirectional, boolean cutsBalancer) implements Action {}
 
   /** Delays what the target sends by {@code delay} plus a uniform extra of up to {@code jitter}. */
   public record Delay(Duration delay, Duration jitter) implements Action {}
@@ -73,7 +82,12 @@ public record Fault(
   public record RowLeader(TableSpec table, ListValue key) implements Target {}
 
   /** One store replica, whether or not it leads. */
-  public record StoreReplica(int shard, int index) implements Target {}
+  public record StoreReplica(int shard, int index) implements Target {
+    /** Returns the replicas by their index, which the cluster file's order need not follow. */
+    public static List<ReplicaConfig> sortReplicas(ShardConfig shard) {
+      return shard.replicas().stream().sorted(Comparator.comparing(ReplicaConfig::id)).toList();
+    }
+  }
 
   /** Every process on {@code share} of the hosts, rounded up. */
   public record Hosts(double share) implements Target {
@@ -93,6 +107,14 @@ public record Fault(
       return processes.stream()
           .filter(process -> selected.contains(process.linkAddress().host()))
           .toList();
+    }
+  }
+
+  /** Every process in the zone with {@code index}. */
+  public record Zone(int index) implements Target {
+    public List<ProcessConfig> selectProcesses(ClusterConfig config) {
+      String name = config.zones().names().get(index);
+      return config.getProcesses().stream().filter(process -> name.equals(process.zone())).toList();
     }
   }
 

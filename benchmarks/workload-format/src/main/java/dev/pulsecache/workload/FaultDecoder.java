@@ -29,7 +29,8 @@ record FaultDecoder(
     ALL_INSTANCES,
     ROW_LEADER,
     STORE_REPLICA,
-    HOSTS
+    HOSTS,
+    ZONE
   }
 
   private enum Direction {
@@ -44,6 +45,7 @@ record FaultDecoder(
       duration.require();
     }
     Fault.Target target = decodeTarget(node.get("target").require());
+    checkZoneRules(node, action, target);
     return new Fault(
         node.get("at_s").asDouble(0, Workload.MAX_DURATION_S),
         duration.isPresent()
@@ -54,12 +56,30 @@ record FaultDecoder(
         decodeScope(node.get("target").get("scope"), action, target));
   }
 
+  private static void checkZoneRules(YamlNode node, Fault.Action action, Fault.Target target) {
+    boolean isZone = target instanceof Fault.Zone;
+    if (action instanceof Fault.Partition(boolean isBidirectional, boolean cutsBalancer)) {
+      if (isZone && !isBidirectional) {
+        node.get("direction").reportError("expected both, because the target is a zone");
+      }
+      if (!isZone && cutsBalancer) {
+        node.get("cuts_balancer").reportError("expected false, because the target is not a zone");
+      }
+    } else if (isZone && !appliesToMachines(action)) {
+      node.get("action")
+          .reportError(
+              "expected crash, pause, partition, delay or clock_step, because the target is a zone");
+    }
+  }
+
+  private static boolean appliesToMachines(Fault.Action action) {
+    return !(action instanceof Fault.DiskLoss
+        || action instanceof Fault.RollingRestart
+        || action instanceof Fault.Resize);
+  }
+
   private static Fault.Scope decodeScope(YamlNode node, Fault.Action action, Fault.Target target) {
-    boolean appliesToHost =
-        !(target instanceof Fault.AllCaches
-            || action instanceof Fault.DiskLoss
-            || action instanceof Fault.RollingRestart
-            || action instanceof Fault.Resize);
+    boolean appliesToHost = !(target instanceof Fault.AllCaches) && appliesToMachines(action);
     Fault.Scope scope =
         node.orDefault(
                 appliesToHost && target instanceof Fault.RowLeader
@@ -80,7 +100,8 @@ record FaultDecoder(
       case PARTITION ->
           new Fault.Partition(
               node.get("direction").orDefault(Direction.BOTH).asEnum(Direction.class)
-                  == Direction.BOTH);
+                  == Direction.BOTH,
+              node.get("cuts_balancer").orDefault(false).asBoolean());
       case DELAY ->
           new Fault.Delay(
               Fields.decodeMilliseconds(node.get("delay_ms"), 0),
@@ -105,6 +126,7 @@ record FaultDecoder(
                   ? node.get("services").asList(this::decodeServiceName)
                   : List.copyOf(services.keySet()));
       case HOSTS -> new Fault.Hosts(node.get("share").asDouble(1e-6, 1));
+      case ZONE -> new Fault.Zone(decodeIndex(node.get("index")));
       case ROW_LEADER -> decodeRowLeader(node.get("table"), node.get("key"));
       case STORE_REPLICA ->
           new Fault.StoreReplica(decodeIndex(node.get("shard")), decodeIndex(node.get("index")));

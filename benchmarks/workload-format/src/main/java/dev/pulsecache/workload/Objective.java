@@ -24,6 +24,7 @@ public record Objective(
     WRITE_MAX_MS,
     MAX_ERROR_SHARE,
     MAX_GAP_S,
+    MAX_LOST_CHECKOUT_SECONDS,
     MIN_CALLS_SAVED,
     MAX_CPU_VS_UNCACHED;
 

@@ -40,8 +40,10 @@ public record StreamSpec(
    * from each of {@code variables}.
    *
    * @param requests the first request, then its follow-ups
+   * @param isCheckout whether the requests count towards the lost checkout-seconds, as one checkout
    */
-  public record MixEntry(List<Distribution> variables, List<Request> requests, int slotCount) {
+  public record MixEntry(
+      List<Distribution> variables, List<Request> requests, int slotCount, boolean isCheckout) {
     /** Draws the variables of an arrival. */
     public Bindings drawBindings(RandomGenerator random, double timeS, long sequence, long uid) {
       var bindings = new Bindings(slotCount);

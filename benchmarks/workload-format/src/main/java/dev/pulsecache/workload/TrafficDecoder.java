@@ -6,14 +6,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /** Decodes the distributions and streams of a workload file. */
 final class TrafficDecoder {
   private static final int MAX_MIXTURE_DEPTH = 100;
+  private static final int CHECKOUT_WRITE_GROUP_COUNT = 3;
 
   private enum DistributionType {
     UNIFORM,
@@ -41,6 +44,7 @@ final class TrafficDecoder {
 
   List<StreamSpec> decodeStreams(YamlNode section) {
     distributionNodes.forEach(this::resolveDistribution);
+    Map<YamlNode, StreamSpec.MixEntry> entries = decodeMixEntries(section);
     List<StreamSpec> streams = new ArrayList<>();
     Set<String> names = new HashSet<>();
     for (YamlNode node : section.asList()) {
@@ -60,7 +64,7 @@ final class TrafficDecoder {
               decodeRate(node.get("rate").require()),
               Fields.decodeChoice(
                   mix,
-                  mix.asList(this::decodeMixEntry),
+                  mix.asList(entry -> Objects.requireNonNull(entries.get(entry))),
                   mix.asList(entry -> entry.get("share").orDefault(1)))));
     }
     return streams;
@@ -85,6 +89,33 @@ final class TrafficDecoder {
     return List.copyOf(points);
   }
 
+  /**
+   * Unless an entry has {@code checkout: true}, the checkouts are the entries with three or more
+   * groups of writes in sequence, or else those with the most.
+   */
+  private Map<YamlNode, StreamSpec.MixEntry> decodeMixEntries(YamlNode section) {
+    Map<YamlNode, StreamSpec.MixEntry> entries = new LinkedHashMap<>();
+    for (YamlNode stream : section.asList()) {
+      stream.get("mix").asList().forEach(node -> entries.put(node, decodeMixEntry(node)));
+    }
+    if (entries.values().stream().noneMatch(StreamSpec.MixEntry::isCheckout)) {
+      var groups = new WriteGroups(endpoints.values(), CHECKOUT_WRITE_GROUP_COUNT);
+      int minGroupCount =
+          entries.values().stream()
+              .mapToInt(entry -> groups.countGroups(entry.requests()))
+              .reduce(1, Math::max);
+      entries.replaceAll(
+          (node, entry) ->
+              new StreamSpec.MixEntry(
+                  entry.variables(),
+                  entry.requests(),
+                  entry.slotCount(),
+                  !node.get("checkout").isPresent()
+                      && groups.countGroups(entry.requests()) >= minGroupCount));
+    }
+    return entries;
+  }
+
   private StreamSpec.MixEntry decodeMixEntry(YamlNode node) {
     var scope = new Scope(params);
     List.of("t", "seq", "uid").forEach(scope::declareVariable);
@@ -106,7 +137,10 @@ final class TrafficDecoder {
       decodeRequest(followUp, scope, delay).ifPresent(requests::add);
     }
     return new StreamSpec.MixEntry(
-        List.copyOf(variables), List.copyOf(requests), scope.getSlotCount());
+        List.copyOf(variables),
+        List.copyOf(requests),
+        scope.getSlotCount(),
+        node.get("checkout").isPresent() && node.get("checkout").asBoolean());
   }
 
   private Optional<StreamSpec.Request> decodeRequest(YamlNode node, Scope scope, Duration delay) {

@@ -112,7 +112,9 @@ final class WorkloadDecoder {
               services.put(
                   name,
                   new Workload.Service(
-                      name, count, node.get("entry").orDefault(false).asBoolean()));
+                      name,
+                      Math.max(count, overrides.zoneCount()),
+                      node.get("entry").orDefault(false).asBoolean()));
             });
     long entryCount = services.values().stream().filter(Workload.Service::isEntry).count();
     if (entryCount != 1) {

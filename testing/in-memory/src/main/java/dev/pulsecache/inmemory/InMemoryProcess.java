@@ -244,6 +244,7 @@ public final class InMemoryProcess implements Clock, TransportFactory {
     return equals(peer)
         || !(dropsOutbound
             || peer.dropsInbound
+            || !host.isConnectedTo(peer.host)
             || (!unreachablePeers.isEmpty() && unreachablePeers.contains(peer)));
   }
 

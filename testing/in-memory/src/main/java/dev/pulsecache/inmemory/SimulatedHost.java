@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A machine: its cores and its two packet queues. One thread at a time runs it, in time order.
@@ -32,6 +33,7 @@ public final class SimulatedHost {
 
   private long firstInboxNs = Long.MAX_VALUE;
   private long busyNs;
+  private @Nullable SimulatedZone zone;
   private long sentPacketCount;
 
   SimulatedHost(InMemorySimulation simulation, HostCapacity capacity, RandomGenerator random) {
@@ -41,6 +43,17 @@ public final class SimulatedHost {
     this.sendQueue = new PacketQueue(capacity, random, this::schedulePacket);
     this.receiveQueue = new PacketQueue(capacity, random, this::schedulePacket);
     threads.addAll(List.of(sendQueue, receiveQueue));
+  }
+
+  /** Driver only. A host without a zone stands for a client outside the cluster. */
+  public void setZone(SimulatedZone newZone) {
+    zone = newZone;
+  }
+
+  /** Returns whether the zones let packets pass between this host and {@code other}. */
+  boolean isConnectedTo(SimulatedHost other) {
+    return (zone == null || zone.isConnectedTo(other.zone))
+        && (other.zone == null || other.zone.isConnectedTo(zone));
   }
 
   public HostCapacity getCapacity() {
@@ -125,8 +138,10 @@ public final class SimulatedHost {
     if (sendQueue.getNextDepartureNs() == nowNs) {
       Packet packet = sendQueue.removeDepartingPacket();
       sentPacketCount++;
-      packet.timeNs += simulation.costs.latencyNs();
-      packet.stream.receiver.host.addToInbox(packet);
+      SimulatedHost receiver = packet.stream.receiver.host;
+      packet.timeNs +=
+          simulation.costs.latencyNs() + (zone == null ? 0 : zone.getLatencyNs(receiver.zone));
+      receiver.addToInbox(packet);
     } else if (receiveQueue.getNextDepartureNs() == nowNs) {
       Packet packet = receiveQueue.removeDepartingPacket();
       packet.stream.receiver.loop.receivePacket(packet);

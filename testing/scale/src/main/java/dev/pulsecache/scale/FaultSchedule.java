@@ -1,13 +1,16 @@
 package dev.pulsecache.scale;
 
+import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.InMemorySimulation;
+import dev.pulsecache.inmemory.SimulatedZone.Isolation;
 import dev.pulsecache.workload.Fault;
 import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.expression.ListValue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,22 +24,46 @@ final class FaultSchedule {
   private final SimulatedCluster cluster;
   private final InMemorySimulation simulation;
 
+  private final List<FaultOutcome> outcomes = new ArrayList<>();
+
   private FaultSchedule(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.simulation = cluster.simulation;
   }
 
   /** Schedules the faults of traffic that starts now. */
-  static void scheduleFaults(SimulatedCluster cluster, ScaledWorkload scaled) {
+  static FaultSchedule scheduleFaults(SimulatedCluster cluster, ScaledWorkload scaled) {
     var schedule = new FaultSchedule(cluster);
     for (Fault fault : cluster.workload.faults()) {
       long durationNs =
           fault.durationS().isPresent()
               ? Math.round(fault.durationS().getAsDouble() * 1e9)
               : scaled.toSimulatedNs(Math.max(0, cluster.workload.durationS() - fault.atS()));
+      long startNs = scaled.toSimulatedNs(fault.atS());
+      double endS = scaled.toScheduleNs(startNs + durationNs) / 1e9;
       cluster.simulation.scheduleAction(
-          () -> schedule.injectFault(fault, durationNs), scaled.toSimulatedNs(fault.atS()));
+          () -> {
+            schedule.outcomes.add(
+                FaultOutcome.of(
+                    fault, true, schedule.listTargetIds(fault), fault.atS(), endS, null));
+            schedule.injectFault(fault, durationNs);
+          },
+          startNs);
     }
+    return schedule;
+  }
+
+  /** Returns the faults that have started. */
+  List<FaultOutcome> getOutcomes() {
+    return outcomes;
+  }
+
+  private List<String> listTargetIds(Fault fault) {
+    return switch (fault.target()) {
+      case Fault.AllCaches _ -> FaultOutcome.ALL_CACHES;
+      case Fault.Zone(int index) -> List.of(cluster.getConfig().zones().names().get(index));
+      default -> findTargetsInScope(fault).stream().map(node -> node.config.id()).toList();
+    };
   }
 
   private void injectFault(Fault fault, long durationNs) {
@@ -58,6 +85,10 @@ final class FaultSchedule {
                 .instanceCount();
         cluster.resizeService(service, (int) Math.ceil(factor * startCount));
       }
+    } else if (fault.action() instanceof Fault.Partition partition
+        && fault.target() instanceof Fault.Zone zone) {
+      setIsolation(zone, partition.cutsBalancer() ? Isolation.EVERYTHING : Isolation.OTHER_ZONES);
+      simulation.scheduleAction(() -> setIsolation(zone, Isolation.NONE), durationNs);
     } else if (fault.action() instanceof Fault.RollingRestart) {
       findTargets(fault.target()).stream()
           .collect(Collectors.groupingBy(Node::getServiceName, TreeMap::new, Collectors.toList()))
@@ -68,6 +99,11 @@ final class FaultSchedule {
           .forEach(
               node -> simulation.scheduleAction(applyAction(fault.action(), node), durationNs));
     }
+  }
+
+  private void setIsolation(Fault.Zone zone, Isolation isolation) {
+    cluster.getZone(cluster.getConfig().zones().names().get(zone.index())).setIsolation(isolation);
+    findTargets(zone).forEach(node -> node.isHealthy = isolation != Isolation.EVERYTHING);
   }
 
   /** Returns what undoes the action. */
@@ -82,8 +118,8 @@ final class FaultSchedule {
         process.setPaused(true);
         yield () -> process.setPaused(false);
       }
-      case Fault.Partition(boolean isBidirectional) -> {
-        process.setIsolation(true, isBidirectional);
+      case Fault.Partition partition -> {
+        process.setIsolation(true, partition.isBidirectional());
         node.isHealthy = false;
         yield () -> {
           process.setIsolation(false, false);
@@ -138,6 +174,10 @@ final class FaultSchedule {
         .toList();
   }
 
+  private List<Node> findNodes(List<ProcessConfig> processes) {
+    return processes.stream().map(config -> cluster.getNode(config.id())).toList();
+  }
+
   private List<Node> findTargets(Fault.Target target) {
     StoreConfig store = cluster.getConfig().store();
     return switch (target) {
@@ -151,11 +191,12 @@ final class FaultSchedule {
       case Fault.RowLeader(TableSpec table, ListValue key) ->
           List.of(cluster.findLeader(cluster.schema.getShardIndex(table, key, store.shardCount())));
       case Fault.StoreReplica(int shard, int index) ->
-          List.of(cluster.getNode(store.shards().get(shard).replicas().get(index).id()));
+          List.of(
+              cluster.getNode(
+                  Fault.StoreReplica.sortReplicas(store.shards().get(shard)).get(index).id()));
       case Fault.Hosts hosts ->
-          hosts.selectProcesses(cluster.getConfig().getProcesses()).stream()
-              .map(config -> cluster.getNode(config.id()))
-              .toList();
+          findNodes(hosts.selectProcesses(cluster.getConfig().getProcesses()));
+      case Fault.Zone zone -> findNodes(zone.selectProcesses(cluster.getConfig()));
       case Fault.AllCaches _ -> List.of();
     };
   }

@@ -58,11 +58,12 @@ final class HostOptions {
   }
 
   /** Returns hosts of evenly spread speeds. The seed decides only their order. */
-  List<HostCapacity> createCapacities(int processCount, long seed) {
+  List<HostCapacity> createCapacities(int processCount, int zoneCount, long seed) {
     int count =
         hostCount != null
             ? hostCount
-            : Math.max(ShardConfig.REPLICA_COUNT, processCount / PROCESSES_PER_HOST);
+            : Math.max(
+                Math.max(ShardConfig.REPLICA_COUNT, zoneCount), processCount / PROCESSES_PER_HOST);
     List<HostCapacity> capacities = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       double speed =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bench.load.ArrivalSchedule;
 import dev.pulsecache.bench.load.Balancing;
+import dev.pulsecache.bench.load.Checkout;
 import dev.pulsecache.bench.load.Failure;
 import dev.pulsecache.bench.load.GatewaySelector;
 import dev.pulsecache.bench.load.LoadStatistics;
@@ -65,6 +66,7 @@ final class LoadClient {
       Invocation invocation,
       int streamIndex,
       long dueNs,
+      @Nullable Checkout checkout,
       LoadStatistics.Measurement measurement) {}
 
   LoadClient(
@@ -122,6 +124,7 @@ final class LoadClient {
                 scaled.toScheduleNs(getTimeNs()) / 1e9,
                 schedule.getSequence(),
                 uid),
+            statistics.startCheckout(stream.index(), entry, scaled.toScheduleNs(getTimeNs())),
             null);
       }
     }
@@ -131,12 +134,14 @@ final class LoadClient {
       int streamIndex,
       List<StreamSpec.Request> specs,
       Bindings bindings,
+      @Nullable Checkout checkout,
       @Nullable Address previousGateway) {
     StreamSpec.Request spec = specs.getFirst();
     var invocation =
         new Invocation(spec.endpoint(), Expression.evaluateAll(spec.arguments(), bindings));
     var measurement =
-        statistics.startMeasurement(streamIndex, spec.endpoint(), scaled.toScheduleNs(getTimeNs()));
+        statistics.startMeasurement(
+            streamIndex, spec.endpoint(), scaled.toScheduleNs(getTimeNs()), checkout);
     sendAttempt(
         new Request(
             specs.subList(1, specs.size()),
@@ -144,6 +149,7 @@ final class LoadClient {
             invocation,
             streamIndex,
             getTimeNs(),
+            checkout,
             measurement),
         0,
         previousGateway);
@@ -269,7 +275,9 @@ final class LoadClient {
         process
             .getLoop()
             .schedule(
-                () -> startRequest(request.streamIndex, specs, request.bindings, address),
+                () ->
+                    startRequest(
+                        request.streamIndex, specs, request.bindings, request.checkout, address),
                 specs.getFirst().delay().toNanos());
       }
     }

@@ -19,6 +19,7 @@ final class Period {
   final Map<String, Long> frameCountsByHost = new TreeMap<>();
   final Map<String, Long> packetCountsByHost = new TreeMap<>();
   final Map<String, Long> busyNsByProcess = new TreeMap<>();
+  final Map<String, Long> busyNsByZone = new TreeMap<>();
   final Map<String, Long> evictionCountsByService = new TreeMap<>();
 
   final Map<String, Long> busyNsPerCoreByHost = new TreeMap<>();
@@ -40,6 +41,8 @@ final class Period {
   long frameCount;
   long leaseFrameCount;
   long writeCount;
+  long serviceBytes;
+  long crossZoneBytes;
   long handlerRunCount;
   long revokedResultCount;
   long suspendedResultCount;
@@ -72,6 +75,8 @@ final class Period {
     frameCount += traffic.frameCount;
     leaseFrameCount += traffic.leaseFrameCount;
     writeCount += traffic.writeCount;
+    serviceBytes += traffic.serviceBytes;
+    crossZoneBytes += traffic.crossZoneBytes;
     frameCountsByHost.merge(node.getHost(), traffic.frameCount, Long::sum);
     packetCountsByHost.merge(node.getHost(), traffic.packetCount, Long::sum);
     String prefix = node.getServiceName() + " -> ";

@@ -55,6 +55,9 @@ final class Sampler {
     for (Period period : periods) {
       period.addTraffic(node);
       period.busyNsByProcess.merge(node.config.id(), busyNs, Long::sum);
+      if (node.config.zone() != null) {
+        period.busyNsByZone.merge(node.config.zone(), busyNs, Long::sum);
+      }
       period.handlerRunCount += handlerRunCount;
       period.evictionCountsByService.merge(node.getServiceName(), evictionCount, Long::sum);
       period.revokedResultCount += revokedCount;

@@ -1,17 +1,21 @@
 package dev.pulsecache.scale;
 
 import dev.pulsecache.bench.WorkloadOptions;
+import dev.pulsecache.bench.ZoneSettings;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.placement.LoadEstimate;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
+import dev.pulsecache.bench.report.TextReport;
 import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.config.Zones;
 import dev.pulsecache.inmemory.CostModel;
 import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.InMemorySimulation;
@@ -101,6 +105,15 @@ public final class ScaleCommand implements Callable<Integer> {
 
   @Mixin HostOptions hosts = new HostOptions();
 
+  @Option(names = "--zones", paramLabel = "N", description = ZoneSettings.ZONES_DESCRIPTION)
+  @Nullable String zones;
+
+  @Option(
+      names = "--zone-round-trip",
+      paramLabel = "DURATION",
+      description = ZoneSettings.ROUND_TRIP_DESCRIPTION)
+  @Nullable String zoneRoundTrip;
+
   @Option(
       names = "--base-config",
       paramLabel = "FILE",
@@ -163,14 +176,21 @@ public final class ScaleCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptions();
-    ScaledWorkload scaled = readWorkload(keyShare);
+    var zoneSettings = ZoneSettings.parseOptions(zones, zoneRoundTrip, baseConfigFile);
+    ScaledWorkload scaled = readWorkload(keyShare, zoneSettings.getZones());
     Workload workload = scaled.getWorkload();
+    ZoneSettings.checkFaults(workload, zoneSettings.getZones());
     WorkloadOptions.checkRange("--warmup", workload.warmupS(), 0, workload.durationS() - 1);
     Path directory = Files.createTempDirectory("pulse-scale");
     ScaleReport report;
     try {
       Path historyFile = directory.resolve("history");
-      report = runSimulation(scaled, createClusterFile(scaled, directory), historyFile);
+      report =
+          runSimulation(
+              scaled,
+              createClusterFile(scaled, zoneSettings, directory),
+              zoneSettings.roundTrip(),
+              historyFile);
       if (!isCheckOff) {
         report = report.withCheck(HistoryChecker.checkHistory(workload, historyFile, threadCount));
       }
@@ -186,10 +206,16 @@ public final class ScaleCommand implements Callable<Integer> {
         : ExitCode.SOFTWARE;
   }
 
-  private ScaledWorkload readWorkload(@Nullable Double share) {
+  private ScaledWorkload readWorkload(@Nullable Double share, Zones clusterZones) {
     return ScaledWorkload.read(
         workloadFiles,
-        new Overrides(scale, Overrides.NONE.minInstanceCount(), rateFactor, durationS, warmupS),
+        new Overrides(
+            scale,
+            Overrides.NONE.minInstanceCount(),
+            rateFactor,
+            durationS,
+            warmupS,
+            clusterZones.getCount()),
         share,
         instanceFactor,
         isRealTimeAfterWarmUp);
@@ -212,7 +238,8 @@ public final class ScaleCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterFile createClusterFile(ScaledWorkload scaled, Path directory) throws IOException {
+  private ClusterFile createClusterFile(
+      ScaledWorkload scaled, ZoneSettings zoneSettings, Path directory) throws IOException {
     Workload workload = scaled.getWorkload();
     var deployment =
         new WorkloadDeployment(
@@ -222,7 +249,8 @@ public final class ScaleCommand implements Callable<Integer> {
             shardCount != null
                 ? shardCount
                 : Math.ceilDiv(countInstances(workload), INSTANCES_PER_SHARD),
-            baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
+            zoneSettings.baseFile(),
+            zoneSettings.roundTrip(),
             List.of());
     // Budgets fill at about the same point of the schedule.
     double budgetShare = scaled.toSimulatedNs(workload.durationS()) / 1e9 / workload.durationS();
@@ -240,13 +268,16 @@ public final class ScaleCommand implements Callable<Integer> {
   }
 
   /** The cluster is unreachable afterwards, which leaves the heap to the checker. */
-  private ScaleReport runSimulation(ScaledWorkload scaled, ClusterFile counts, Path historyFile)
+  private ScaleReport runSimulation(
+      ScaledWorkload scaled, ClusterFile counts, Duration addedRoundTrip, Path historyFile)
       throws IOException {
     Workload workload = scaled.getWorkload();
     int processCount =
         countInstances(workload)
             + counts.getConfig().store().shardCount() * ShardConfig.REPLICA_COUNT;
-    List<HostCapacity> capacities = hosts.createCapacities(processCount, seed);
+    Zones clusterZones = counts.getConfig().zones();
+    List<HostCapacity> capacities =
+        hosts.createCapacities(processCount, clusterZones.getCount(), seed);
     System.out.printf(
         "%s at scale %s: %,d processes on %,d hosts, key share %.3g%n",
         workload.name(), scale, processCount, capacities.size(), scaled.keyShare());
@@ -262,8 +293,11 @@ public final class ScaleCommand implements Callable<Integer> {
               workload,
               counts,
               LoadEstimate.sampleWorkload(
-                  readWorkload(1.0).file(), counts.getConfig().store().shardCount(), !isCacheOff),
-              capacities);
+                  readWorkload(1.0, clusterZones).file(),
+                  counts.getConfig().store().shardCount(),
+                  !isCacheOff),
+              capacities,
+              addedRoundTrip);
       return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
           .runWorkload(seed, balancing, Duration.ofSeconds(idleS));
     }
@@ -280,6 +314,17 @@ public final class ScaleCommand implements Callable<Integer> {
     System.out.printf(
         "%nIdle: %,d links, %,.0f frames/s%n",
         report.idle().linkCount(), report.idle().framesPerSecond());
+    Summary scored = report.scored();
+    if (!scored.cpuCoresByZone().isEmpty()) {
+      System.out.println(
+          "Zones: " + TextReport.formatZones(scored.cpuCoresByZone(), scored.crossZoneByteShare()));
+    }
+    for (FaultOutcome fault : report.faults()) {
+      System.out.printf("Fault at %.1f s: %s%n", fault.atS(), fault.describeFault());
+      if (fault.cost() != null) {
+        fault.cost().formatLines().forEach(line -> System.out.println("  " + line));
+      }
+    }
     for (ObjectiveOutcome objective : report.objectives()) {
       System.out.printf(
           "Objective %s %s %s, limit %s: %s%n",

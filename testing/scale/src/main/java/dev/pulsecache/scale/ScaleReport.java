@@ -1,6 +1,7 @@
 package dev.pulsecache.scale;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
 import dev.pulsecache.checker.CheckReport;
 import dev.pulsecache.workload.Objective;
@@ -32,6 +33,7 @@ record ScaleReport(
     Idle idle,
     List<Summary> timeline,
     List<ObjectiveOutcome> objectives,
+    List<FaultOutcome> faults,
     @Nullable Check check) {
   private static final int BUSIEST_PROCESS_COUNT = 10;
 
@@ -118,6 +120,7 @@ record ScaleReport(
         objectives.stream()
             .map(objective -> scoreCallsSaved(objective, uncachedRunsPerRequest))
             .toList(),
+        faults,
         new Check(
             result.replyCount(),
             result.checkedCount(),

@@ -2,6 +2,7 @@ package dev.pulsecache.scale;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.ObjectiveStatistics;
@@ -72,7 +73,7 @@ final class ScaleRun {
               statistics,
               history == null ? null : history.createRecorder()));
     }
-    FaultSchedule.scheduleFaults(cluster, scaled);
+    List<FaultOutcome> faults = FaultSchedule.scheduleFaults(cluster, scaled).getOutcomes();
     printer.accept(Summary.HEADER);
     runTraffic(0, workload.warmupS(), new Period());
     var scored = new Period();
@@ -109,6 +110,9 @@ final class ScaleRun {
         idleCost,
         timeline,
         scoreObjectives(),
+        faults.stream()
+            .map(fault -> fault.withCost(faults, statistics, workload.durationS()))
+            .toList(),
         null);
   }
 

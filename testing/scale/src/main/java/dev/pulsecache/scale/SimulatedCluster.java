@@ -12,11 +12,13 @@ import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.Zones;
 import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.InMemoryLogFactory;
 import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.inmemory.SimulatedHost;
+import dev.pulsecache.inmemory.SimulatedZone;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.ServiceNode;
@@ -27,6 +29,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,6 +53,9 @@ final class SimulatedCluster {
   final Workload workload;
   final WorkloadSchema schema;
 
+  /** The size of each endpoint's responses before {@link ScaledWorkload} reduced it, by name. */
+  final Map<String, Long> responseBytesByEndpoint = new HashMap<>();
+
   /** Includes {@link Node#STORE}. */
   final List<String> serviceNames;
 
@@ -61,6 +67,7 @@ final class SimulatedCluster {
   private final InMemoryLogFactory logFactory = new InMemoryLogFactory();
   private final Map<String, SimulatedHost> hostsByName = new LinkedHashMap<>();
   private final Map<String, SimulatedHost> hostsByDescription = new TreeMap<>();
+  private final Map<String, SimulatedZone> zonesByName = new HashMap<>();
   private ClusterFile file;
   private int stoppedCount;
   private List<Address> healthyGateways = List.of();
@@ -68,29 +75,50 @@ final class SimulatedCluster {
 
   /**
    * Places the processes that {@code counts} asks for on hosts of {@code capacities}, by their
-   * {@code loads}, and starts them.
+   * {@code loads}, and starts them. Host i is in zone i mod N.
    */
   SimulatedCluster(
       InMemorySimulation simulation,
       Workload workload,
       ClusterFile counts,
       LoadEstimate loads,
-      List<HostCapacity> capacities) {
+      List<HostCapacity> capacities,
+      Duration zoneRoundTrip) {
     this.simulation = simulation;
     this.workload = workload;
     this.schema = new WorkloadSchema(workload);
+    workload
+        .endpoints()
+        .forEach(
+            endpoint ->
+                responseBytesByEndpoint.put(
+                    schema.getEndpoint(endpoint).getName(),
+                    (long) endpoint.responseBytes() * ScaledWorkload.PADDING_DIVISOR));
     this.serviceNames =
         Stream.concat(
                 Stream.of(Node.STORE), workload.services().stream().map(Workload.Service::name))
             .toList();
+    Zones zones = counts.getConfig().zones();
+    zones
+        .names()
+        .forEach(
+            name ->
+                zonesByName.put(name, new SimulatedZone(simulation, zoneRoundTrip.toNanos() / 2)));
+    Map<String, String> zonesByHost = new HashMap<>();
     for (int index = 0; index < capacities.size(); index++) {
-      hostsByName.put(
-          "127.1." + index / 256 + "." + index % 256, simulation.createHost(capacities.get(index)));
+      String name = "127.1." + index / 256 + "." + index % 256;
+      SimulatedHost host = simulation.createHost(capacities.get(index));
+      hostsByName.put(name, host);
+      String zone = zones.selectZone(index);
+      if (zone != null) {
+        zonesByHost.put(name, zone);
+        host.setZone(getZone(zone));
+      }
     }
     List<String> hosts = List.copyOf(hostsByName.keySet());
     file =
         counts.withProcesses(
-            new Placement(FIRST_PORT, loads)
+            new Placement(FIRST_PORT, loads, zonesByHost)
                 .placeProcesses(counts.getConfig(), hosts, hosts, Path.of("/unused")));
     getConfig().getProcesses().forEach(this::startNode);
     getNodes().stream()
@@ -112,6 +140,10 @@ final class SimulatedCluster {
   /** Returns the hosts that have processes, by their speed and the ids of their first processes. */
   Map<String, SimulatedHost> getHostsByDescription() {
     return hostsByDescription;
+  }
+
+  SimulatedZone getZone(String name) {
+    return requireNonNull(zonesByName.get(name), name);
   }
 
   long countElections() {
@@ -259,9 +291,11 @@ final class SimulatedCluster {
     List<InstanceConfig> instances = getInstances(service);
     List<InstanceConfig> removed =
         instances.subList(Math.min(instanceCount, instances.size()), instances.size());
+    int zoneCount = Math.clamp(getConfig().zones().getCount(), 1, instances.size());
     List<InstanceConfig> added = new ArrayList<>();
     for (int index = instances.size(); index < instanceCount; index++) {
-      InstanceConfig neighbor = instances.get(index % instances.size());
+      InstanceConfig neighbor =
+          instances.get(index % (instances.size() - instances.size() % zoneCount));
       String host = neighbor.linkAddress().host();
       added.add(
           new InstanceConfig(
@@ -269,7 +303,8 @@ final class SimulatedCluster {
               service,
               new Address(host, nextAddedPort++),
               new Address(host, nextAddedPort++),
-              neighbor.httpAddress() == null ? null : new Address(host, nextAddedPort++)));
+              neighbor.httpAddress() == null ? null : new Address(host, nextAddedPort++),
+              neighbor.zone()));
     }
     List<ProcessConfig> processes = new ArrayList<>(getConfig().getProcesses());
     processes.removeAll(removed);

@@ -5,6 +5,7 @@ import dev.pulsecache.bench.load.RequestStatistics;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of a period of the workload's schedule. A request counts in the period in which it
@@ -12,6 +13,7 @@ import java.util.TreeMap;
  *
  * @param timedOutCount the requests that got status 504, or no response in time
  * @param maxHostUtilization the busy share of the cores of the busiest host, packets included
+ * @param crossZoneByteShare of the bytes between service instances; null without zones
  * @param meters the increase of each counter, and the last value of each gauge, of {@code --meter}
  */
 record Summary(
@@ -45,6 +47,8 @@ record Summary(
     long suspendedResultCount,
     long migratedEntryCount,
     double busyCores,
+    Map<String, Double> cpuCoresByZone,
+    @Nullable Double crossZoneByteShare,
     double maxHostUtilization,
     double maxPacketQueueMs,
     long droppedPacketCount,
@@ -59,6 +63,9 @@ record Summary(
     Map<String, Long> meters = new TreeMap<>(period.counterIncreases);
     meters.putAll(period.gaugeValues);
     meters.remove(Sampler.RETRY_METER);
+    Map<String, Double> coresByZone = new TreeMap<>();
+    period.busyNsByZone.forEach(
+        (zone, busyNs) -> coresByZone.put(zone, period.toRate(busyNs) / 1e9));
     return new Summary(
         startS,
         endS,
@@ -91,6 +98,10 @@ record Summary(
         period.suspendedResultCount,
         period.migratedEntryCount,
         period.toRate(period.getBusyNs()) / 1e9,
+        coresByZone,
+        period.serviceBytes == 0
+            ? null
+            : (double) period.crossZoneBytes / (double) period.serviceBytes,
         period.toRate(Collections.max(period.busyNsPerCoreByHost.values())) / 1e9,
         period.maxPacketQueueNs / 1e6,
         period.droppedPacketCount,

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 final class TrafficCounters implements WriteObserver {
   private static final List<Class<?>> FRAME_TYPES = streamRecordTypes(Frame.class).toList();
 
+  private static final int FRAME_BYTES = 20;
+
   /** By the index of the receiver's service, then by that of the frame type. */
   private final int[] frameCounts;
 
@@ -29,6 +31,11 @@ final class TrafficCounters implements WriteObserver {
 
   /** The writes to processes on other hosts. */
   long packetCount;
+
+  /** An estimate of the bytes to other instances, and of those that cross zones. */
+  long serviceBytes;
+
+  long crossZoneBytes;
 
   private final Node sender;
   private final SimulatedCluster cluster;
@@ -66,6 +73,12 @@ final class TrafficCounters implements WriteObserver {
     writeCount++;
     packetCount += process.getHost().equals(sender.process.getHost()) ? 0 : 1;
     frameCount += frames.size();
+    String zone = sender.config.zone();
+    if (zone != null && sender.store == null && receiver.store == null) {
+      long bytes = frames.stream().mapToLong(this::estimateBytes).sum();
+      serviceBytes += bytes;
+      crossZoneBytes += zone.equals(receiver.config.zone()) ? 0 : bytes;
+    }
     for (Frame frame : frames) {
       frameCounts[
           receiver.serviceIndex * FRAME_TYPES.size() + FRAME_TYPES.indexOf(frame.getClass())]++;
@@ -84,7 +97,17 @@ final class TrafficCounters implements WriteObserver {
     }
   }
 
+  /** Frames are not encoded. A request counts for its response, which takes the same way back. */
+  private long estimateBytes(Frame frame) {
+    return FRAME_BYTES
+        + (frame instanceof Frame.Request request
+            ? cluster.responseBytesByEndpoint.getOrDefault(request.key().getEndpoint(), 0L)
+            : 0);
+  }
+
   void reset() {
+    serviceBytes = 0;
+    crossZoneBytes = 0;
     Arrays.fill(frameCounts, 0);
     callCountsByEndpoint.clear();
     leaseReceivers.clear();

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -80,6 +82,40 @@ class ScaleCommandTest {
             .toArray(String[]::new);
     assertThat(ScaleCommand.createCommandLine().execute(arguments)).isZero();
     return JsonMapper.shared().readTree(json);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "crash, 0, 0.01",
+    "pause, 0, 0.01",
+    "'partition, cuts_balancer: true', 0, 0.01",
+    // The gateways that are cut off stay ready, and get a third of the requests.
+    "partition, 0.25, 0.4"
+  })
+  void measuresTheLossOfAZone(String action, double minErrorShare, double maxErrorShare)
+      throws IOException {
+    String faults =
+        "faults: [{at_s: 3, duration_s: 14, action: "
+            + action
+            + ", target: {type: zone, index: 0}}]";
+    JsonNode report =
+        runCommand(
+            directory,
+            WORKLOAD + faults,
+            "--zones=3",
+            "--zone-round-trip=2ms",
+            "--hosts=6",
+            "--warmup=1",
+            "--idle=10");
+
+    JsonNode cost = report.at("/faults/0/cost");
+    assertThat(cost.get("lost_checkout_seconds").asDouble()).isPositive();
+    assertThat(cost.at("/outage/start_s").asInt()).isEqualTo(13);
+    assertThat(cost.at("/outage/error_share").asDouble()).isBetween(minErrorShare, maxErrorShare);
+    assertThat(cost.at("/return/start_s").asInt()).isEqualTo(17);
+    assertThat(report.at("/timeline/1/cross_zone_byte_share").asDouble()).isBetween(0.3, 0.8);
+    assertThat(report.at("/timeline/10/cpu_cores_by_zone/zone-0").asDouble() > 0)
+        .isEqualTo(action.startsWith("partition"));
   }
 
   @Test

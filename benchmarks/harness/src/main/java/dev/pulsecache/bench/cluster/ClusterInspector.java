@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
 public final class ClusterInspector implements AutoCloseable {
   private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
   private static final int ROUND_TRIP_SAMPLE_COUNT = 101;
 
   private final Supplier<ClusterConfig> configSource;
@@ -68,6 +70,33 @@ public final class ClusterInspector implements AutoCloseable {
     }
     throw new IOException(
         "shard " + shardIndex + " had no leader for " + LEADER_TIMEOUT.toSeconds() + " s");
+  }
+
+  /**
+   * With zones, waits until each shard's first listed replica leads, because a leader hands over to
+   * it only while the shard has no traffic. Logs each shard that still has another leader.
+   */
+  public void waitForPreferredLeaders(Consumer<String> progressLog)
+      throws IOException, InterruptedException {
+    ClusterConfig config = configSource.get();
+    if (config.zones().getCount() < 2) {
+      return;
+    }
+    long startNs = System.nanoTime();
+    for (ShardConfig shard : config.store().shards()) {
+      ReplicaConfig preferred = shard.replicas().getFirst();
+      while (!Objects.equals(findLeader(shard.index()).zone(), preferred.zone())) {
+        if (System.nanoTime() - startNs > HANDOVER_TIMEOUT.toNanos()) {
+          progressLog.accept(
+              "warning: shard "
+                  + shard.index()
+                  + " has no leader in its preferred zone "
+                  + preferred.zone());
+          break;
+        }
+        Thread.sleep(250);
+      }
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.pulsecache.bench.cluster;
 
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.Zones;
 import dev.pulsecache.launcher.local.LaunchOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,20 @@ public record CpuLayout(List<Integer> allCpus, int serverCoreCount) {
           "--server-cores: expected 1 to %d, found %d".formatted(cpus.size(), count));
     }
     return new CpuLayout(cpus, count);
+  }
+
+  /** Rejects more {@code zones} than server cores. */
+  public void checkZones(Zones zones) {
+    if (zones.getCount() > serverCoreCount) {
+      throw new InvalidInputException(
+          "--zones: expected at most %d, because each zone needs its own server core, found %d"
+              .formatted(serverCoreCount, zones.getCount()));
+    }
+  }
+
+  /** Gives the servers every core. */
+  public CpuLayout withoutGenerator() {
+    return new CpuLayout(allCpus, allCpus.size());
   }
 
   /** Returns the servers' cores in {@code taskset} syntax. */

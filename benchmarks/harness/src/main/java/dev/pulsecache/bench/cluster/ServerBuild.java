@@ -65,6 +65,9 @@ public record ServerBuild(Path rootDirectory) {
                   + " benchmarks/scripts/create-baseline.sh")
               .formatted(rootDirectory, deployment.codec()));
     }
+    if (deployment.zoneRoundTrip().isPositive()) {
+      command.add("--zone-round-trip=" + deployment.zoneRoundTrip());
+    }
     Stream.concat(collectorLog.getJvmOptions().stream(), deployment.jvmOptions().stream())
         .forEach(option -> command.add("--jvm-option=" + option));
     runCommand(command);

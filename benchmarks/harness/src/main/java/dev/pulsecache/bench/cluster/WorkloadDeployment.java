@@ -5,12 +5,14 @@ import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.service.WorkloadApplication;
 import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.Zones;
 import dev.pulsecache.launcher.local.LaunchOptions;
 import dev.pulsecache.workload.Workload;
 import dev.pulsecache.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,9 @@ import java.util.stream.Stream;
 /**
  * The cluster that runs a workload.
  *
- * @param baseFile supplies the cluster settings that the workload does not determine
+ * @param baseFile supplies the cluster settings that the workload does not determine, with the
+ *     zones
+ * @param zoneRoundTrip added to each connection between two zones
  */
 public record WorkloadDeployment(
     WorkloadFile workloadFile,
@@ -27,6 +31,7 @@ public record WorkloadDeployment(
     WorkloadCodec codec,
     int shardCount,
     ClusterFile baseFile,
+    Duration zoneRoundTrip,
     List<String> jvmOptions) {
   /**
    * Returns the cluster file. It refers to a copy of the workload in {@code directory}, so that a
@@ -62,8 +67,13 @@ public record WorkloadDeployment(
         .withField("request_timeout", workload.client().timeout().toMillis() + "ms");
   }
 
+  public Zones getZones() {
+    return baseFile.getConfig().zones();
+  }
+
   public WorkloadDeployment withMode(BenchmarkMode newMode) {
-    return new WorkloadDeployment(workloadFile, newMode, codec, shardCount, baseFile, jvmOptions);
+    return new WorkloadDeployment(
+        workloadFile, newMode, codec, shardCount, baseFile, zoneRoundTrip, jvmOptions);
   }
 
   public LaunchOptions createLaunchOptions(boolean acceptsFaults) {
@@ -71,7 +81,7 @@ public record WorkloadDeployment(
         .withMainClass(BenchProcessMain.class)
         .withJvmOptions(
             Stream.concat(
-                    BenchProcessMain.getJvmOptions(mode, acceptsFaults).stream(),
+                    BenchProcessMain.getJvmOptions(mode, acceptsFaults, zoneRoundTrip).stream(),
                     jvmOptions.stream())
                 .toList());
   }

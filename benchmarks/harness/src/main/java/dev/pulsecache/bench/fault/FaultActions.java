@@ -56,6 +56,12 @@ record FaultActions(Workload workload, BenchCluster servers, ClusterInspector in
       return Undo.NOTHING;
     }
     return switch (fault.action()) {
+      case Fault.Crash _ when fault.target() instanceof Fault.Zone -> crashAtOnce(targets);
+      case Fault.Partition _ when fault.target() instanceof Fault.Zone(int index) ->
+          applyEffect(
+              faultId,
+              targets.stream().filter(servers.findPids()::containsKey).toList(),
+              FaultEffect.ofZonePartition(servers.getConfig().zones().names().get(index)));
       case Fault.Crash _ ->
           applyToAll(
               targets,
@@ -69,8 +75,8 @@ record FaultActions(Workload workload, BenchCluster servers, ClusterInspector in
               targets,
               process -> servers.getLauncher().pauseProcess(process.id()),
               this::resumeProcess);
-      case Fault.Partition(boolean isBidirectional) ->
-          applyEffect(faultId, targets, FaultEffect.ofPartition(isBidirectional));
+      case Fault.Partition partition ->
+          applyEffect(faultId, targets, FaultEffect.ofPartition(partition.isBidirectional()));
       case Fault.Delay(Duration delay, Duration jitter) ->
           applyEffect(faultId, targets, FaultEffect.ofDelay(delay, jitter));
       case Fault.ClockStep(long offsetMs) ->
@@ -87,6 +93,18 @@ record FaultActions(Workload workload, BenchCluster servers, ClusterInspector in
         yield Undo.NOTHING;
       }
     };
+  }
+
+  private Undo crashAtOnce(List<ProcessConfig> targets) throws IOException, InterruptedException {
+    servers.getLauncher().killProcesses(targets.stream().map(ProcessConfig::id).toList());
+    return () ->
+        servers
+            .getLauncher()
+            .startProcessesAtOnce(
+                targets.stream()
+                    .filter(servers.getConfig().getProcesses()::contains)
+                    .map(ProcessConfig::id)
+                    .toList());
   }
 
   private Undo applyEffect(int faultId, List<ProcessConfig> targets, FaultEffect effect)

@@ -118,9 +118,11 @@ public final class FaultInjector implements AutoCloseable {
   private FaultOutcome applyAndUndo(int faultId, Fault fault, List<ProcessConfig> targets)
       throws IOException, InterruptedException {
     List<String> ids =
-        fault.target() instanceof Fault.AllCaches
-            ? FaultOutcome.ALL_CACHES
-            : targets.stream().filter(servers::isLocal).map(ProcessConfig::id).toList();
+        switch (fault.target()) {
+          case Fault.AllCaches _ -> FaultOutcome.ALL_CACHES;
+          case Fault.Zone(int index) -> List.of(servers.getConfig().zones().names().get(index));
+          default -> targets.stream().filter(servers::isLocal).map(ProcessConfig::id).toList();
+        };
     double startS = clock.getTimeS();
     String description = FaultOutcome.of(fault, true, ids, startS, null, null).describeFault();
     progressLog.accept("fault: " + description);

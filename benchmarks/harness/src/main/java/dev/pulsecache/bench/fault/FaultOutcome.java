@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.fault;
 
+import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.workload.Fault;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What became of one fault.
  *
  * @param durationS the planned duration, or 0 if it has none
- * @param targets the ids of the affected processes, or {@code all_caches}
+ * @param targets the ids of the affected processes, the name of a zone, or {@code all_caches}
  * @param startS when the injection began; null if it never did
  * @param endS when the fault had been undone; null if it never was
  * @param error why the fault was not injected or not undone
@@ -23,8 +24,9 @@ public record FaultOutcome(
     @Nullable Double startS,
     @Nullable Double endS,
     @Nullable String error,
-    @Nullable Impact impact) {
-  static final List<String> ALL_CACHES = List.of("all_caches");
+    @Nullable Impact impact,
+    @Nullable FaultCost cost) {
+  public static final List<String> ALL_CACHES = List.of("all_caches");
 
   private static final int MAX_LISTED_TARGET_COUNT = 4;
 
@@ -44,7 +46,7 @@ public record FaultOutcome(
     return of(fault, false, List.of(), null, null, reason);
   }
 
-  static FaultOutcome of(
+  public static FaultOutcome of(
       Fault fault,
       boolean isInjected,
       List<String> targets,
@@ -60,12 +62,30 @@ public record FaultOutcome(
         startS,
         endS,
         error,
+        null,
         null);
   }
 
   public FaultOutcome withImpact(Impact newImpact) {
     return new FaultOutcome(
-        action, atS, durationS, injected, targets, startS, endS, error, newImpact);
+        action, atS, durationS, injected, targets, startS, endS, error, newImpact, cost);
+  }
+
+  /** Adds the cost of this fault, which is one of {@code faults}, if it was injected. */
+  public FaultOutcome withCost(List<FaultOutcome> faults, LoadStatistics load, int trafficEndS) {
+    return !injected || startS == null
+        ? this
+        : new FaultOutcome(
+            action,
+            atS,
+            durationS,
+            injected,
+            targets,
+            startS,
+            endS,
+            error,
+            impact,
+            FaultCost.measureCost(this, faults, load, trafficEndS));
   }
 
   /** Combines the outcomes of one fault on two hosts. */
@@ -79,6 +99,7 @@ public record FaultOutcome(
         startS == null || other.startS == null ? null : Math.min(startS, other.startS),
         endS == null || other.endS == null ? null : Math.max(endS, other.endS),
         error == null ? other.error : error,
+        null,
         null);
   }
 

@@ -34,6 +34,10 @@ record FaultTargets(Workload workload, BenchCluster servers, ClusterInspector in
    * @throws InvalidInputException if the target does not exist at this scale
    */
   List<ProcessConfig> resolveTargets(Fault fault) throws IOException, InterruptedException {
+    if (fault.target() instanceof Fault.Zone && fault.action() instanceof Fault.Partition) {
+      // Only the end that opens a connection knows its peer before the handshake.
+      return servers.getConfig().getProcesses();
+    }
     List<ProcessConfig> targets = resolveTarget(fault.target());
     return fault.scope() == Fault.Scope.HOST
             && servers.isDistributed()
@@ -54,12 +58,17 @@ record FaultTargets(Workload workload, BenchCluster servers, ClusterInspector in
               .<ProcessConfig>flatMap(service -> getInstances(service).stream())
               .toList();
       case Fault.Hosts hosts -> hosts.selectProcesses(servers.getConfig().getProcesses());
+      case Fault.Zone zone -> zone.selectProcesses(servers.getConfig());
       case Fault.AllCaches _ ->
           servers.getConfig().getProcesses().stream()
               .filter(InstanceConfig.class::isInstance)
               .toList();
       case Fault.StoreReplica(int shard, int index) ->
-          List.of(getElement(getElement(shards, shard, target).replicas(), index, target));
+          List.of(
+              getElement(
+                  Fault.StoreReplica.sortReplicas(getElement(shards, shard, target)),
+                  index,
+                  target));
       case Fault.RowLeader(TableSpec table, ListValue key) -> {
         int shard = new WorkloadSchema(workload).getShardIndex(table, key, shards.size());
         yield shards.get(shard).replicas().stream().anyMatch(servers::isLocal)

@@ -64,7 +64,7 @@ public final class RandomFaults {
     return switch (random.nextInt(8)) {
       case 0, 1 -> new Fault.Crash();
       case 2, 3 -> new Fault.Pause();
-      case 4, 5 -> new Fault.Partition(random.nextBoolean());
+      case 4, 5 -> new Fault.Partition(random.nextBoolean(), /* cutsBalancer= */ false);
       case 6 ->
           new Fault.Delay(
               Duration.ofMillis(random.nextInt(1200)), Duration.ofMillis(random.nextInt(300)));

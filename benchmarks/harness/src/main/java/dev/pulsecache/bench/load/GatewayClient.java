@@ -101,7 +101,14 @@ final class GatewayClient {
         balancer.selector.acquireGateway(
             attempt.invocation, excludedGateway, ThreadLocalRandom.current());
     attempt.request = new GatewayRequest(this, attempt, gateway);
-    pools.computeIfAbsent(gateway, this::createPool).sendRequest(attempt.request);
+    if (!isUnreachable(gateway)) {
+      pools.computeIfAbsent(gateway, this::createPool).sendRequest(attempt.request);
+    }
+  }
+
+  /** Requests to such a gateway and its responses are lost, so their attempts time out. */
+  boolean isUnreachable(Address gateway) {
+    return balancer.partitions.isUnreachable(gateway);
   }
 
   /** At the pool's size limit, requests wait in order, and the wait counts as latency. */

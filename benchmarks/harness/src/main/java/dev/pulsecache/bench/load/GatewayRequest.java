@@ -37,6 +37,9 @@ final class GatewayRequest extends PooledRequest {
 
   @Override
   protected void handleResponse(FullHttpResponse response, boolean isFramingExact) {
+    if (client.isUnreachable(gateway)) {
+      return;
+    }
     int status = response.status().code();
     CallResult result = status == 200 ? decodeResult(response.content()) : null;
     if (result != null) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,6 +27,7 @@ final class LoadBalancer implements AutoCloseable {
   private static final int MAX_PROBES_PER_S = 256;
 
   final GatewaySelector selector;
+  final BalancerPartitions partitions;
 
   private final Supplier<ClusterConfig> configSource;
   private final String serviceName;
@@ -34,7 +36,12 @@ final class LoadBalancer implements AutoCloseable {
   private final Set<Address> pendingProbes = ConcurrentHashMap.newKeySet();
   private final Set<Address> unhealthyAddresses = new HashSet<>();
 
-  LoadBalancer(Supplier<ClusterConfig> configSource, String serviceName, Balancing balancing) {
+  LoadBalancer(
+      Supplier<ClusterConfig> configSource,
+      String serviceName,
+      Balancing balancing,
+      BalancerPartitions partitions) {
+    this.partitions = partitions;
     this.selector = new GatewaySelector(balancing);
     this.configSource = configSource;
     this.serviceName = serviceName;
@@ -66,8 +73,7 @@ final class LoadBalancer implements AutoCloseable {
       Address address = Objects.requireNonNull(instance.httpAddress());
       if (pendingProbes.add(address)) {
         var _ =
-            adminClient
-                .isReady(instance.adminAddress())
+            probeGateway(instance, address)
                 .thenAccept(
                     isReady -> {
                       setHealth(address, isReady);
@@ -75,6 +81,13 @@ final class LoadBalancer implements AutoCloseable {
                     });
       }
     }
+  }
+
+  private CompletableFuture<Boolean> probeGateway(InstanceConfig instance, Address address) {
+    return partitions.isUnreachable(address)
+        ? new CompletableFuture<Boolean>()
+            .completeOnTimeout(false, PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        : adminClient.isReady(instance.adminAddress());
   }
 
   private synchronized void updateCandidates() {

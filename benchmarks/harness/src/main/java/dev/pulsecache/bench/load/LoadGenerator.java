@@ -53,7 +53,12 @@ public final class LoadGenerator implements AutoCloseable {
     statistics = new LoadStatistics(workload.objectives());
     ChannelFactory channels =
         ChannelFactory.create(configSource.get(), ChannelCustomizer.NONE).createGatewayFactory();
-    balancer = new LoadBalancer(configSource, workload.getEntryService().name(), balancing);
+    balancer =
+        new LoadBalancer(
+            configSource,
+            workload.getEntryService().name(),
+            balancing,
+            new BalancerPartitions(workload, configSource, clock));
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     int connectionCount =
         (int) Math.min(MAX_CONNECTION_COUNT, system.getMaxFileDescriptorCount() / 10 * 9);

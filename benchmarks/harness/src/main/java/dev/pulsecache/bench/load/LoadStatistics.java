@@ -2,12 +2,14 @@ package dev.pulsecache.bench.load;
 
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Objective;
+import dev.pulsecache.workload.StreamSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of all requests, by the second in which they were due and by objective. Thread-safe.
@@ -44,11 +46,15 @@ public final class LoadStatistics {
     private final RequestStatistics second;
     private final List<ObjectiveStatistics> coveringObjectives = new ArrayList<>(1);
 
-    private Measurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
+    private final @Nullable Checkout checkout;
+
+    private Measurement(
+        int streamIndex, EndpointSpec endpoint, long dueNs, @Nullable Checkout checkout) {
       int dueS = (int) (dueNs / RunClock.SECOND_NS);
       int count = inFlightCount.incrementAndGet();
       this.endpoint = endpoint;
       this.dueNs = dueNs;
+      this.checkout = checkout;
       second = seconds.computeIfAbsent(dueS, _ -> new RequestStatistics());
       second.recordOffer(endpoint, count);
       for (ObjectiveStatistics objective : objectives) {
@@ -60,6 +66,9 @@ public final class LoadStatistics {
     }
 
     public void recordSuccess(long sentNs, long receivedNs) {
+      if (checkout != null) {
+        checkout.addLatency(receivedNs - dueNs);
+      }
       second.recordSendDelay(sentNs - dueNs);
       inFlightCount.decrementAndGet();
       second.recordSuccess(endpoint.isWrite(), receivedNs - dueNs);
@@ -69,14 +78,35 @@ public final class LoadStatistics {
 
     public void recordFailure(Failure failure) {
       inFlightCount.decrementAndGet();
+      if (checkout != null) {
+        checkout.recordLoss();
+      }
       second.recordFailure(endpoint, failure);
       coveringObjectives.forEach(
           objective -> objective.getRequests().recordFailure(endpoint, failure));
     }
   }
 
-  public Measurement startMeasurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
-    return new Measurement(streamIndex, endpoint, dueNs);
+  /** {@code checkout} is that of the request's arrival, if it is one. */
+  public Measurement startMeasurement(
+      int streamIndex, EndpointSpec endpoint, long dueNs, @Nullable Checkout checkout) {
+    return new Measurement(streamIndex, endpoint, dueNs, checkout);
+  }
+
+  /** Returns null unless {@code entry} is a checkout. It counts where its first request does. */
+  public @Nullable Checkout startCheckout(int streamIndex, StreamSpec.MixEntry entry, long dueNs) {
+    if (!entry.isCheckout()) {
+      return null;
+    }
+    int dueS = (int) (dueNs / RunClock.SECOND_NS);
+    List<RequestStatistics> windows = new ArrayList<>();
+    windows.add(seconds.computeIfAbsent(dueS, _ -> new RequestStatistics()));
+    for (ObjectiveStatistics objective : objectives) {
+      if (objective.coversRequest(streamIndex, entry.requests().getFirst().endpoint(), dueS)) {
+        windows.add(objective.getRequests());
+      }
+    }
+    return new Checkout(windows);
   }
 
   /** The statistics of one generator, in a form that can be encoded as JSON. */

@@ -90,7 +90,8 @@ final class LoadWorker {
       Bindings bindings =
           entry.drawBindings(random, dueS, schedule.getSequence(), generator.allocateUid());
       activeCount++;
-      startRequest(new Arrival(stream, entry.requests(), bindings), 0, dueNs, null);
+      Checkout checkout = generator.getStatistics().startCheckout(stream.index(), entry, dueNs);
+      startRequest(new Arrival(stream, entry.requests(), bindings, checkout), 0, dueNs, null);
     }
     finishActivity();
   }
@@ -131,7 +132,11 @@ final class LoadWorker {
     }
   }
 
-  private record Arrival(StreamSpec stream, List<StreamSpec.Request> requests, Bindings bindings) {}
+  private record Arrival(
+      StreamSpec stream,
+      List<StreamSpec.Request> requests,
+      Bindings bindings,
+      @Nullable Checkout checkout) {}
 
   private final class Request implements Attempt.Listener {
     private final Arrival arrival;
@@ -154,7 +159,8 @@ final class LoadWorker {
       measurement =
           generator
               .getStatistics()
-              .startMeasurement(arrival.stream().index(), invocation.endpoint(), dueNs);
+              .startMeasurement(
+                  arrival.stream().index(), invocation.endpoint(), dueNs, arrival.checkout());
     }
 
     @Override

@@ -54,6 +54,7 @@ public final class ObjectiveStatistics {
       case WRITE_MAX_MS -> omitZero(requests.getWriteLatencyMs(100));
       case MAX_ERROR_SHARE -> requests.getErrorShare();
       case MAX_GAP_S -> getMaxGapS(endS);
+      case MAX_LOST_CHECKOUT_SECONDS -> requests.getLostCheckoutSeconds(endS - objective.startS());
       case MIN_CALLS_SAVED, MAX_CPU_VS_UNCACHED -> null;
     };
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The outcomes of a set of requests. Latencies are precise to 1%. Thread-safe and lock-free. */
 public final class RequestStatistics {
@@ -31,6 +32,8 @@ public final class RequestStatistics {
 
   private final LongAccumulator maxInFlightCount = new LongAccumulator(Math::max, 0);
   private final Map<Failure, LongAdder> failureCounts = new ConcurrentSkipListMap<>();
+  private final LongAdder checkoutCount = new LongAdder();
+  private final LongAdder lostCheckoutCount = new LongAdder();
   private final Histogram readLatenciesUs = new AtomicHistogram(MAX_LATENCY_US, 2);
   private final Histogram writeLatenciesUs = new AtomicHistogram(MAX_LATENCY_US, 2);
   private final Histogram sendDelaysUs = new AtomicHistogram(MAX_LATENCY_US, 1);
@@ -51,6 +54,26 @@ public final class RequestStatistics {
   void recordFailure(EndpointSpec endpoint, Failure failure) {
     getCounters(endpoint.method(), endpoint.isWrite()).failed.increment();
     recordFailures(failure, 1);
+  }
+
+  void addCheckouts(long offeredCount, long lostCount) {
+    checkoutCount.add(offeredCount);
+    lostCheckoutCount.add(lostCount);
+  }
+
+  public long getCheckoutCount() {
+    return checkoutCount.sum();
+  }
+
+  public long getLostCheckoutCount() {
+    return lostCheckoutCount.sum();
+  }
+
+  /** Returns the lost checkouts divided by those offered per second, or null without checkouts. */
+  public @Nullable Double getLostCheckoutSeconds(int durationS) {
+    return getCheckoutCount() == 0
+        ? null
+        : (double) getLostCheckoutCount() * durationS / (double) getCheckoutCount();
   }
 
   private Counters getCounters(String method, boolean isWrite) {
@@ -87,6 +110,7 @@ public final class RequestStatistics {
     readLatenciesUs.add(other.readLatenciesUs);
     writeLatenciesUs.add(other.writeLatenciesUs);
     sendDelaysUs.add(other.sendDelaysUs);
+    addCheckouts(other.getCheckoutCount(), other.getLostCheckoutCount());
     other.getFailureCounts().forEach(this::recordFailures);
     other.getCountsByEndpoint().forEach(this::addCounts);
     maxInFlightCount.accumulate(other.getMaxInFlightCount());
@@ -162,6 +186,8 @@ public final class RequestStatistics {
       Map<String, EndpointCounts> endpoints,
       long maxInFlightCount,
       Map<Failure, Long> failureCounts,
+      long checkoutCount,
+      long lostCheckoutCount,
       String readLatenciesUs,
       String writeLatenciesUs,
       String sendDelaysUs) {}
@@ -171,6 +197,8 @@ public final class RequestStatistics {
         getCountsByEndpoint(),
         getMaxInFlightCount(),
         getFailureCounts(),
+        getCheckoutCount(),
+        getLostCheckoutCount(),
         encodeHistogram(readLatenciesUs),
         encodeHistogram(writeLatenciesUs),
         encodeHistogram(sendDelaysUs));
@@ -180,6 +208,7 @@ public final class RequestStatistics {
   void addSnapshot(Snapshot snapshot) {
     snapshot.endpoints.forEach(this::addCounts);
     maxInFlightCount.accumulate(getMaxInFlightCount() + snapshot.maxInFlightCount);
+    addCheckouts(snapshot.checkoutCount, snapshot.lostCheckoutCount);
     snapshot.failureCounts.forEach(this::recordFailures);
     try {
       readLatenciesUs.add(Histogram.fromString(snapshot.readLatenciesUs));

@@ -116,6 +116,7 @@ final class CoordinatedRun {
           throw new InvalidInputException(
               "a run starts from an empty store, but the cluster has rows; empty --data-dir on each store host");
         });
+    inspector.waitForPreferredLeaders(progressLog);
     roundTripMs = inspector.measureRoundTripMs();
   }
 
@@ -177,8 +178,9 @@ final class CoordinatedRun {
                 config.getProcesses().size(),
                 plan.serverCoreCount(),
                 roundTripMs,
+                plan.zoneRoundTrip(),
                 workload.durationS(),
-                new Measurements(requests, monitor.processes),
+                new Measurements(requests, monitor.processes, config.zones()),
                 faults,
                 null,
                 monitor.listHosts(workload.warmupS(), workload.durationS()),

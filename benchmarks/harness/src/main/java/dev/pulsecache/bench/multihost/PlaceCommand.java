@@ -46,7 +46,8 @@ final class PlaceCommand implements Callable<Integer> {
       arity = "1..*",
       split = ",",
       paramLabel = "HOST",
-      description = "The hosts of the service instances. One that is listed twice gets two shares.")
+      description =
+          "The hosts of the service instances. One that is listed twice gets two shares. With --zones, write HOST@ZONE, or the hosts join the zones in turn.")
   List<String> hosts = new ArrayList<>();
 
   @Option(
@@ -102,20 +103,24 @@ final class PlaceCommand implements Callable<Integer> {
           "workload " + workload.name() + ": the fault action resize needs a run on one machine");
     }
     ClusterFile counts = deployment.createClusterFile(planDirectory);
+    var zonedHosts = new ZonedHosts(deployment.getZones());
+    List<String> serviceHostNames = zonedHosts.parseHosts("--hosts", hosts);
+    List<String> storeHostNames =
+        storeHosts.isEmpty()
+            ? serviceHostNames
+            : zonedHosts.parseHosts("--store-hosts", storeHosts);
     var placement =
         new Placement(
             firstPort + 1,
             LoadEstimate.sampleWorkload(
                 deployment.workloadFile(),
                 counts.getConfig().store().shardCount(),
-                deployment.mode() != BenchmarkMode.OFF));
+                deployment.mode() != BenchmarkMode.OFF),
+            zonedHosts.getZonesByHost());
     Address coordinator = placement.allocateAddress(coordinatorHost);
     List<ProcessConfig> processes =
         placement.placeProcesses(
-            counts.getConfig(),
-            hosts,
-            storeHosts.isEmpty() ? hosts : storeHosts,
-            dataDirectory.toAbsolutePath());
+            counts.getConfig(), serviceHostNames, storeHostNames, dataDirectory.toAbsolutePath());
     // The cluster file lists the instances, so the participants need no minimum instance count.
     var overrides =
         new Overrides(
@@ -130,6 +135,7 @@ final class PlaceCommand implements Callable<Integer> {
             deployment.mode(),
             deployment.codec(),
             trafficOptions.getBalancing(),
+            deployment.zoneRoundTrip(),
             deployment.createLaunchOptions(
                 workload.faults().stream().anyMatch(PlaceCommand::needsEffect)),
             processes.stream().map(process -> process.linkAddress().host()).distinct().toList(),

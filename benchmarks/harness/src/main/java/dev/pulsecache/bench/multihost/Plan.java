@@ -12,6 +12,7 @@ import dev.pulsecache.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ record Plan(
     BenchmarkMode mode,
     WorkloadCodec codec,
     Balancing balancing,
+    Duration zoneRoundTrip,
     LaunchOptions launchOptions,
     List<String> hosts,
     int probePort,

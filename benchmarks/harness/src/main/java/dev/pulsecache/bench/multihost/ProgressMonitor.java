@@ -11,6 +11,7 @@ import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Recorder;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.Zones;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +65,8 @@ final class ProgressMonitor {
 
   /** Returns the figures of {@code [startS, endS)} on two lines. */
   synchronized String formatProgress(int startS, int endS) {
-    PeriodReport figures = new Measurements(requests, processes).getPeriod(startS, endS);
+    PeriodReport figures =
+        new Measurements(requests, processes, Zones.NONE).getPeriod(startS, endS);
     List<HostReport> reports = listHosts(startS, endS);
     return String.format(
         Locale.ROOT,

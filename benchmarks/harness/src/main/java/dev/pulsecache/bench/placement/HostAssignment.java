@@ -2,6 +2,7 @@ package dev.pulsecache.bench.placement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,14 @@ final class HostAssignment {
   /** A machine. It takes a load in proportion to {@code shareCount}. */
   static final class Host {
     final String name;
+    final @Nullable String zone;
     final List<Member> members = new ArrayList<>();
     int shareCount;
     double load;
 
-    Host(String name) {
+    Host(String name, @Nullable String zone) {
       this.name = name;
+      this.zone = zone;
     }
 
     double getRelativeLoad() {
@@ -41,7 +44,11 @@ final class HostAssignment {
       for (Member other : members) {
         count += other.id.role().equals(member.id.role()) ? 1 : 0;
       }
-      return shareCount > 0 && count < member.maxCountPerHost;
+      return shareCount > 0 && count < member.maxCountPerHost && isInZoneOf(member);
+    }
+
+    boolean isInZoneOf(Member member) {
+      return Objects.equals(zone, member.zone);
     }
 
     void addMember(Member member) {
@@ -60,6 +67,7 @@ final class HostAssignment {
   /** A process on a host. */
   static final class Member {
     final ProcessId id;
+    final @Nullable String zone;
     final List<Neighbor> neighbors = new ArrayList<>();
 
     /** The most instances of its service on one host, or 0 if it must not move. */
@@ -70,7 +78,8 @@ final class HostAssignment {
 
     @Nullable Host host;
 
-    Member(ProcessId id, int maxCountPerHost, double load) {
+    Member(ProcessId id, @Nullable String zone, int maxCountPerHost, double load) {
+      this.zone = zone;
       this.id = id;
       this.load = load;
       this.maxCountPerHost = maxCountPerHost;

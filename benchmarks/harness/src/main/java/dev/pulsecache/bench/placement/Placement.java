@@ -14,8 +14,10 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.config.Zones;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,10 +25,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns processes to hosts so that their expected loads are low and about equal. The replicas of
  * a shard go to different hosts, and {@link HostAssignment} arranges the instances around them.
+ * With zones, instance i of a service and replica i of a shard stay on the hosts of zone i mod N.
  * Used once. See journal/placement.md.
  */
 public final class Placement {
@@ -44,14 +49,19 @@ public final class Placement {
   private static final double MIN_DEDICATED_LOAD_SHARE = 0.8;
   private static final int HOSTS_PER_DEDICATED_HOST = 4;
 
+  private static final int MIN_SHARED_HOSTS_PER_ZONE = ShardConfig.REPLICA_COUNT;
+
   private final int firstPort;
   private final LoadEstimate estimate;
+  private final Map<String, String> zonesByHost;
   private final Map<String, Host> hostsByName = new HashMap<>();
   private final Map<String, Integer> portCountsByHost = new HashMap<>();
   private final Map<ProcessId, Member> members = new LinkedHashMap<>();
   private final List<ProcessConfig> processes = new ArrayList<>();
 
-  public Placement(int firstPort, LoadEstimate estimate) {
+  /** {@code zonesByHost} has every host, or none if the cluster has no zones. */
+  public Placement(int firstPort, LoadEstimate estimate, Map<String, String> zonesByHost) {
+    this.zonesByHost = zonesByHost;
     this.firstPort = firstPort;
     this.estimate = estimate;
   }
@@ -62,6 +72,12 @@ public final class Placement {
       List<String> serviceHosts,
       List<String> storeHosts,
       Path dataDirectory) {
+    for (String zone : config.zones().names()) {
+      if (serviceHosts.stream().map(zonesByHost::get).noneMatch(zone::equals)) {
+        throw new InvalidInputException(
+            "expected a service host in the zone " + zone + ", found " + serviceHosts);
+      }
+    }
     serviceHosts.forEach(name -> getHost(name).shareCount++);
     createMembers(config, hostsByName.size());
     List<Member> instances =
@@ -70,7 +86,7 @@ public final class Placement {
         dedicateHosts(instances, serviceHosts, config.store().shardCount());
     boolean areHostsShared = storeHosts.equals(serviceHosts);
     placeReplicas(
-        config.store().shardCount(),
+        config,
         storeHosts.stream()
             .filter(host -> !areHostsShared || !dedicatedHosts.contains(host))
             .distinct()
@@ -78,7 +94,8 @@ public final class Placement {
         dataDirectory);
     placeInstances(
         instances.stream().filter(member -> member.host == null).toList(),
-        serviceHosts.stream().filter(not(dedicatedHosts::contains)).toList());
+        serviceHosts.stream().filter(not(dedicatedHosts::contains)).toList(),
+        config.zones());
     for (Member instance : instances) {
       String host = requireNonNull(instance.host).name;
       ServiceConfig service = requireNonNull(config.services().get(instance.id.role()));
@@ -88,7 +105,8 @@ public final class Placement {
               service.name(),
               allocateAddress(host),
               allocateAddress(host),
-              service.entry() ? allocateAddress(host) : null));
+              service.entry() ? allocateAddress(host) : null,
+              instance.zone));
     }
     return processes;
   }
@@ -116,28 +134,46 @@ public final class Placement {
       if (instance.isMovable()
           && instance.load > MIN_DEDICATED_LOAD_SHARE * meanHostLoad
           && dedicatedHosts.size() < maxCount) {
-        String host = candidates.get(dedicatedHosts.size());
-        getHost(host).addMember(instance);
-        dedicatedHosts.add(host);
+        List<Host> freeHosts =
+            listHostsInZone(
+                candidates.stream().filter(not(dedicatedHosts::contains)).toList(), instance);
+        if (freeHosts.size() > MIN_SHARED_HOSTS_PER_ZONE) {
+          freeHosts.getFirst().addMember(instance);
+          dedicatedHosts.add(freeHosts.getFirst().name);
+        }
       }
     }
     return dedicatedHosts;
   }
 
-  private void placeInstances(List<Member> instances, List<String> hostNames) {
+  private void placeInstances(List<Member> instances, List<String> hostNames, Zones zones) {
     List<Host> hosts = hostNames.stream().map(this::getHost).distinct().toList();
     List<Member> movableInstances = new ArrayList<>();
+    Map<@Nullable String, AtomicInteger> countsByZone = new HashMap<>();
     for (Member instance : instances) {
       if (instance.isMovable()) {
-        hosts.get(movableInstances.size() % hosts.size()).addMember(instance);
+        List<Host> zoneHosts = hosts.stream().filter(host -> host.isInZoneOf(instance)).toList();
+        zoneHosts
+            .get(
+                countsByZone
+                        .computeIfAbsent(instance.zone, _ -> new AtomicInteger())
+                        .getAndIncrement()
+                    % zoneHosts.size())
+            .addMember(instance);
         movableInstances.add(instance);
       } else {
         // The last hosts have the fewest replicas.
-        getHost(hostNames.reversed().get(instance.id.index() % hostNames.size()))
+        List<Host> zoneHosts = listHostsInZone(hostNames.reversed(), instance);
+        zoneHosts
+            .get(instance.id.index() / Math.max(1, zones.getCount()) % zoneHosts.size())
             .addMember(instance);
       }
     }
     new HostAssignment(hosts, movableInstances).minimizeCost();
+  }
+
+  private List<Host> listHostsInZone(List<String> hostNames, Member member) {
+    return hostNames.stream().map(this::getHost).filter(host -> host.isInZoneOf(member)).toList();
   }
 
   private void createMembers(ClusterConfig config, int hostCount) {
@@ -149,15 +185,21 @@ public final class Placement {
               ? 0
               : Math.ceilDiv(service.localInstanceCount(), Math.ceilDiv(hostCount, 2));
       for (int index = 0; index < service.localInstanceCount(); index++) {
-        addMember(new ProcessId(service.name(), index), maxCountPerHost);
+        addMember(
+            new ProcessId(service.name(), index),
+            config.zones().selectZone(index),
+            maxCountPerHost);
       }
     }
     for (int shard = 0; shard < config.store().shardCount(); shard++) {
       for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
-        addMember(ProcessId.ofReplica(shard, index), 0);
+        addMember(
+            ProcessId.ofReplica(shard, index),
+            config.zones().selectZone(config.zones().selectReplicaIndex(shard, index)),
+            0);
       }
     }
-    addMember(ProcessId.CLIENT, 0);
+    addMember(ProcessId.CLIENT, null, 0);
     estimate.linkLoads.forEach(
         (link, load) -> {
           getMember(link.caller()).load += load;
@@ -180,8 +222,8 @@ public final class Placement {
         .forEach(member -> member.load += meanLoad == 0 ? 1 : IDLE_LOAD_SHARE * meanLoad);
   }
 
-  private void addMember(ProcessId id, int maxCountPerHost) {
-    members.put(id, new Member(id, maxCountPerHost, estimate.getProcessLoad(id)));
+  private void addMember(ProcessId id, @Nullable String zone, int maxCountPerHost) {
+    members.put(id, new Member(id, zone, maxCountPerHost, estimate.getProcessLoad(id)));
   }
 
   private Member getMember(ProcessId id) {
@@ -189,14 +231,14 @@ public final class Placement {
   }
 
   private Host getHost(String name) {
-    return hostsByName.computeIfAbsent(name, Host::new);
+    return hostsByName.computeIfAbsent(name, _ -> new Host(name, zonesByHost.get(name)));
   }
 
   public Address allocateAddress(String host) {
     return new Address(host, firstPort + portCountsByHost.merge(host, 1, Integer::sum) - 1);
   }
 
-  private void placeReplicas(int shardCount, List<String> hosts, Path dataDirectory) {
+  private void placeReplicas(ClusterConfig config, List<String> hosts, Path dataDirectory) {
     if (hosts.size() < ShardConfig.REPLICA_COUNT) {
       throw new InvalidInputException(
           "expected at least "
@@ -204,16 +246,16 @@ public final class Placement {
               + " distinct store hosts, found "
               + hosts);
     }
-    for (int shard = 0; shard < shardCount; shard++) {
-      // The first replica is the preferred leader. Without the rotation, a host count that is a
-      // multiple of the replica count would put every leader on the same third of the hosts.
-      int offset = shard * ShardConfig.REPLICA_COUNT;
-      int rotation = hosts.size() % ShardConfig.REPLICA_COUNT == 0 ? offset / hosts.size() : 0;
-      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
-        String id = "store-" + shard + "-" + index;
-        int position = offset + (index + rotation) % ShardConfig.REPLICA_COUNT;
-        String host = hosts.get(position % hosts.size());
-        Member replica = getMember(ProcessId.ofReplica(shard, index));
+    for (int shard = 0; shard < config.store().shardCount(); shard++) {
+      List<String> freeHosts = new ArrayList<>(hosts);
+      for (int position = 0; position < ShardConfig.REPLICA_COUNT; position++) {
+        String id = "store-" + shard + "-" + config.zones().selectReplicaIndex(shard, position);
+        Member replica = getMember(ProcessId.ofReplica(shard, position));
+        String host =
+            replica.zone == null
+                ? selectHostInTurn(hosts, shard, position)
+                : selectHostInZone(freeHosts, replica, id);
+        freeHosts.remove(host);
         replica.load +=
             FAILOVER_RESERVE_SHARE * (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load);
         getHost(host).addMember(replica);
@@ -224,8 +266,28 @@ public final class Placement {
                 allocateAddress(host),
                 allocateAddress(host),
                 allocateAddress(host),
-                dataDirectory.resolve(id)));
+                dataDirectory.resolve(id),
+                replica.zone));
       }
     }
+  }
+
+  private static String selectHostInTurn(List<String> hosts, int shard, int position) {
+    // The first replica is the preferred leader. Without the rotation, a host count that is a
+    // multiple of the replica count would put every leader on the same third of the hosts.
+    int offset = shard * ShardConfig.REPLICA_COUNT;
+    int rotation = hosts.size() % ShardConfig.REPLICA_COUNT == 0 ? offset / hosts.size() : 0;
+    return hosts.get((offset + (position + rotation) % ShardConfig.REPLICA_COUNT) % hosts.size());
+  }
+
+  private String selectHostInZone(List<String> freeHosts, Member replica, String id) {
+    return listHostsInZone(freeHosts, replica).stream()
+        .min(Comparator.comparingDouble(host -> host.load))
+        .orElseThrow(
+            () ->
+                new InvalidInputException(
+                    "expected a store host in the zone %s for %s that has no other replica of its shard"
+                        .formatted(replica.zone, id)))
+        .name;
   }
 }

@@ -9,9 +9,9 @@ package dev.pulsecache.bench.placement;
 record ProcessId(String role, int index) {
   static final ProcessId CLIENT = new ProcessId("the clients", 0);
 
-  /** Replica 0 is the preferred leader. */
-  static ProcessId ofReplica(int shardIndex, int replicaIndex) {
-    return new ProcessId("replica " + replicaIndex, shardIndex);
+  /** The replica at {@code position} 0 of its shard's list is the preferred leader. */
+  static ProcessId ofReplica(int shardIndex, int position) {
+    return new ProcessId("replica " + position, shardIndex);
   }
 
   boolean isInstance() {

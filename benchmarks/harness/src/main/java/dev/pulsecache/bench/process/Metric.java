@@ -14,6 +14,9 @@ public enum Metric {
   FRAMES(Kind.COUNTER, "frameCount", "pulse.link.sent.frames"),
   LEASE_FRAMES(Kind.COUNTER, "leaseFrameCount", "pulse.lease.frames", "pulse.clock.frames"),
   SOCKET_WRITES(Kind.COUNTER, "socketWriteCount", "pulse.link.writes"),
+  /** The bytes that instances send to instances, and those of them that cross zones. */
+  SERVICE_BYTES(Kind.COUNTER, "serviceBytes", ZoneNetwork.SERVICE_BYTES_METER),
+  CROSS_ZONE_BYTES(Kind.COUNTER, "crossZoneBytes", ZoneNetwork.CROSS_ZONE_BYTES_METER),
   /** The links that a process has opened, so that each link counts once in a sum. */
   LINKS(Kind.LEVEL, "linkCount", "pulse.upstream.links"),
   RESULT_BYTES(Kind.PEAK, "resultBytes", "pulse.result.bytes"),

@@ -3,12 +3,15 @@ package dev.pulsecache.bench.report;
 import dev.pulsecache.bench.cluster.UsageLog;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.process.Metric;
+import dev.pulsecache.bench.process.ProcessZones;
+import dev.pulsecache.config.Zones;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The client-side and server-side measurements of a run. */
-public record Measurements(LoadStatistics load, UsageLog servers) {
+public record Measurements(LoadStatistics load, UsageLog servers, Zones zones) {
   /** Returns the figures that have been recorded so far. */
   public PeriodReport getPeriod(int startS, int endS) {
     double maxRevokedCount =
@@ -22,7 +25,20 @@ public record Measurements(LoadStatistics load, UsageLog servers) {
         endS,
         load.getWindow(startS, endS),
         servers.getUsage(startS, endS),
-        Math.round(maxRevokedCount));
+        Math.round(maxRevokedCount),
+        getCpuCoresByZone(startS, endS));
+  }
+
+  private Map<String, Double> getCpuCoresByZone(int startS, int endS) {
+    Map<String, Double> coresByZone = new LinkedHashMap<>();
+    if (!zones.isEmpty()) {
+      zones.names().forEach(zone -> coresByZone.put(zone, 0.0));
+      getCpuCoresByProcess(startS, endS)
+          .forEach(
+              (id, cores) ->
+                  coresByZone.merge(ProcessZones.findZone(zones, id), cores, Double::sum));
+    }
+    return coresByZone;
   }
 
   /** Like {@link #getPeriod}, once the servers have been sampled at {@code endS}. */

@@ -6,12 +6,14 @@ import dev.pulsecache.bench.process.Metric;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of the requests that were due in {@code [startS, endS)}, and of the servers in that
  * period.
  *
  * @param sendDelayP99Ms the part of the latency that passed inside the load generator
+ * @param crossZoneByteShare of the bytes between service instances; null without zones
  * @param errors failed requests by cause
  */
 public record PeriodReport(
@@ -41,10 +43,17 @@ public record PeriodReport(
     long maxDependencyBytes,
     long maxResultBytes,
     long maxResultsRevokedPerSecond,
+    @Nullable Double crossZoneByteShare,
+    Map<String, Double> cpuCoresByZone,
     Map<String, Long> errors) {
 
   static PeriodReport of(
-      int startS, int endS, RequestStatistics requests, Usage usage, long maxRevokedCount) {
+      int startS,
+      int endS,
+      RequestStatistics requests,
+      Usage usage,
+      long maxRevokedCount,
+      Map<String, Double> cpuCoresByZone) {
     double durationS = Math.max(1, endS - startS);
     double successCount = (double) Math.max(1, requests.getSuccessCount());
     Map<String, Long> errors = new LinkedHashMap<>();
@@ -78,6 +87,10 @@ public record PeriodReport(
         Math.round(usage.getValue(Metric.DEPENDENCY_BYTES)),
         Math.round(usage.getValue(Metric.RESULT_BYTES)),
         maxRevokedCount,
+        usage.getValue(Metric.SERVICE_BYTES) == 0
+            ? null
+            : usage.getValue(Metric.CROSS_ZONE_BYTES) / usage.getValue(Metric.SERVICE_BYTES),
+        cpuCoresByZone,
         errors);
   }
 

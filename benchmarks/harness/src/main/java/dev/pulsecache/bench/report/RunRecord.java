@@ -9,6 +9,7 @@ import dev.pulsecache.bench.process.Metric;
 import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.workload.Objective;
 import dev.pulsecache.workload.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,7 @@ public record RunRecord(
     int processCount,
     int serverCoreCount,
     double roundTripMs,
+    Duration zoneRoundTrip,
     int endS,
     Measurements measurements,
     List<FaultOutcome> faults,
@@ -65,13 +67,16 @@ public record RunRecord(
         processCount,
         serverCoreCount,
         roundTripMs,
+        zoneRoundTrip.toNanos() / 1e6,
         scored,
         CheckSummary.ofUnchecked(
             measurements.load().getWindow(0, Integer.MAX_VALUE).getSuccessCount()),
         failures,
         objectives,
         faults.stream()
-            .map(fault -> measureImpact(fault, errorShares))
+            .map(
+                fault ->
+                    measureImpact(fault, errorShares).withCost(faults, measurements.load(), endS))
             .sorted(
                 Comparator.comparingDouble(
                     fault -> Objects.requireNonNullElse(fault.startS(), fault.atS())))

@@ -40,6 +40,7 @@ public final class TextReport {
   static List<Row> listRows(BenchReport report, int maxListedFaultCount) {
     var output = new TextReport(maxListedFaultCount);
     output.appendFigures(report);
+    output.appendZones(report);
     output.appendHosts(report);
     report.objectives().forEach(output::appendObjective);
     output.appendFaults(report.faults(), report.timeline().size());
@@ -125,6 +126,31 @@ public final class TextReport {
     }
   }
 
+  private void appendZones(BenchReport report) {
+    PeriodReport scored = report.scored();
+    if (!scored.cpuCoresByZone().isEmpty()) {
+      appendRow(
+          "Zones",
+          "%s; %s ms added between them",
+          formatZones(scored.cpuCoresByZone(), scored.crossZoneByteShare()),
+          formatNumber(report.zoneRoundTripMs()));
+    }
+  }
+
+  /** Returns the CPU use of each zone, and the share of the bytes that cross zones. */
+  public static String formatZones(
+      Map<String, Double> coresByZone, @Nullable Double crossZoneByteShare) {
+    return coresByZone.entrySet().stream()
+            .map(zone -> String.format(Locale.ROOT, "%s %.1f", zone.getKey(), zone.getValue()))
+            .collect(Collectors.joining(", ", "cores of ", ""))
+        + (crossZoneByteShare == null
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                "; %.1f%% of the bytes between services cross zones",
+                100 * crossZoneByteShare));
+  }
+
   private void appendHosts(BenchReport report) {
     List<HostReport> servers =
         report.hosts().stream().filter(host -> host.processCount() > 0).toList();
@@ -204,6 +230,9 @@ public final class TextReport {
                     impact.endS(),
                     overlapsOtherFault(impact, faults) ? ", with other faults" : "",
                     describeRecovery(fault, impact, trafficEndS)));
+        if (fault.cost() != null) {
+          fault.cost().formatLines().forEach(line -> appendRow("", "%s", line));
+        }
       }
     }
     if (!faults.isEmpty()) {

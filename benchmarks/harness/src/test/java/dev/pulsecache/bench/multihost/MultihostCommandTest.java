@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.bench.CheckCommand;
 import dev.pulsecache.bench.fault.FaultOutcome;
+import dev.pulsecache.bench.process.ProcessZones;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
@@ -159,6 +160,26 @@ class MultihostCommandTest {
         .extracting(shard -> shard.replicas().getFirst().linkAddress().host())
         .hasSize(6)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsEachHostInOneZoneAndSpreadsEveryServiceAndShard() {
+    assertThat(
+            placeWorkload(12, "../workloads/pullwick-peak.yaml --scale=0.05 --shards=6 --zones=3"))
+        .isZero();
+
+    ClusterConfig config = Plan.readClusterFile(directory.resolve("plan")).getConfig();
+    assertThat(groupByHost(config).values())
+        .hasSize(12)
+        .allMatch(host -> host.stream().map(ProcessConfig::zone).distinct().count() == 1);
+    assertThat(config.getProcesses())
+        .allMatch(
+            process -> process.zone().equals(ProcessZones.findZone(config.zones(), process.id())));
+    assertThat(config.services().values()).allMatch(service -> service.instances().size() >= 3);
+    assertThat(config.store().shards())
+        .extracting(shard -> shard.replicas().getFirst().id())
+        .containsExactly(
+            "store-0-0", "store-1-1", "store-2-2", "store-3-0", "store-4-1", "store-5-2");
   }
 
   private static Map<String, List<ProcessConfig>> groupByHost(ClusterConfig config) {

@@ -22,7 +22,7 @@ class PlacementTest {
   /** Returns the ids of each host's processes. */
   private Collection<Set<String>> placeProcesses(String clusterText, String... hostNames) {
     List<String> hosts = List.of(hostNames);
-    return new Placement(7000, new LoadEstimate(rates))
+    return new Placement(7000, new LoadEstimate(rates), Map.of())
             .placeProcesses(
                 ClusterFile.parse(clusterText).getConfig(), hosts, hosts, Path.of("/data"))
             .stream()

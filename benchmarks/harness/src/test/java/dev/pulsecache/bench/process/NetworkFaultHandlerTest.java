@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
@@ -26,13 +29,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A plain socket is the peer of a channel that has faults. */
 class NetworkFaultHandlerTest {
   private static final int SILENCE_MS = 300;
 
   private final IoLoop loop = new EpollLoop("fault-test");
-  private final ActiveFaults faults = new ActiveFaults();
+  private final ClusterConfig config = ClusterFile.parse("zones: [a, b, c]").getConfig();
+  private final Address unused = Address.ofLoopback(1);
+  private final ActiveFaults faults =
+      new ActiveFaults(
+          new ZoneNetwork(
+              config,
+              new InstanceConfig("pages-0", "pages", unused, unused, null, "a"),
+              Duration.ZERO));
   private final AtomicInteger receivedBytes = new AtomicInteger();
   private Channel target;
   private Socket peer;
@@ -96,6 +108,21 @@ class NetworkFaultHandlerTest {
 
     assertThat(peer.getInputStream().readNBytes(100)).hasSize(100).isSorted();
     assertThat(System.nanoTime() - startNs).isGreaterThan(delay.toNanos());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, stock-3, false", "a, stock-4, true", "b, store-0-1, true", "b, store-1-2, false"})
+  void zonePartitionCutsOnlyTheConnectionsThatLeaveTheZone(
+      String zone, String peerId, boolean isCut) throws IOException {
+    target.attr(ChannelFactory.PEER_ID).set(peerId);
+    faults.setEffect("1", FaultEffect.ofZonePartition(zone));
+    sendByte(1);
+    if (isCut) {
+      assertPeerReceivesNothing();
+      faults.setEffect("1", FaultEffect.NONE);
+    }
+    peer.setSoTimeout(60_000);
+    assertThat(peer.getInputStream().read()).isEqualTo(1);
   }
 
   private void sendByte(int value) {

@@ -36,6 +36,7 @@ class FaultComparisonTest {
   private static FaultOutcome createFault(String target, Double readErrorShare) {
     FaultOutcome.Impact impact =
         readErrorShare == null ? null : new FaultOutcome.Impact(1, 11, null, 0, readErrorShare);
-    return new FaultOutcome("crash", 1, 0, impact != null, List.of(target), 1.0, 2.0, null, impact);
+    return new FaultOutcome(
+        "crash", 1, 0, impact != null, List.of(target), 1.0, 2.0, null, impact, null);
   }
 }

@@ -42,6 +42,7 @@ class FaultWindowTest {
   }
 
   private static FaultOutcome createFault(double startS, Double endS) {
-    return new FaultOutcome("crash", startS, 2, true, List.of("cart-0"), startS, endS, null, null);
+    return new FaultOutcome(
+        "crash", startS, 2, true, List.of("cart-0"), startS, endS, null, null, null);
   }
 }
