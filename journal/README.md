@@ -1,0 +1,119 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. A later entry may replace an earlier
+one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record for each bug.
+
+## Correctness by construction
+
+- [The content of the allowlist](allowlist.md)
+- [Checking a type once](encoded-state.md)
+- [Row stamps](row-stamps.md)
+- [Values that two versions share](row-evolution.md)
+- [Which processes belong to one deployment](deployment-identity.md)
+- [Cache overrides and audit failures are a row of the store](cache-state-in-store.md)
+- [Failing closed when a sync record is missing](trusting-a-disk.md)
+- [Rows that their table's count does not route](unrouted-rows.md)
+- [The sidecar's application declares its version](sidecar-version.md)
+- [Roles, reloads and store copies without a poll](postgres-closed-set.md)
+- [What the correctness fixes cost](correctness-cost.md)
+
+## Protocol and cache
+
+- [Where the protocol departs from its starting design](protocol-changes.md)
+- [Storing the dependency graph](dependency-storage.md)
+- [Hot-item fan-out: grants, key versions, and the hybrid](hot-item-fan-out.md)
+- [Early cutoff](early-cutoff.md)
+- [The cost of leases](lease-cost.md)
+- [Keeping results through a stall](keeping-results.md)
+- [Results that survive a failure](surviving-failures.md)
+- [Verifying results that outlast their lease](verifying-suspension.md)
+- [A slow inner instance](slow-holders.md)
+- [Barriers without a log entry](unlogged-barriers.md)
+- [Reads that wait for a run that cannot be saved](coalescing-delay.md)
+- [Not saving what is never reused](adaptive-admission.md)
+- [A manager that has thrown](fail-stop.md)
+- [Identity in the cache key](identity.md)
+- [Live audit and shadow mode](audit-and-shadow-mode.md)
+
+## Routing and overload
+
+- [Routing by the store's partitions](routing-by-partition.md)
+- [The routing subset size](routing-subset-size.md)
+- [Key ranges that survive a change of membership](key-ranges.md)
+- [Migrating from one of two instances](draining.md)
+- [Moving keys away from a slow host](slow-hosts.md)
+- [Admission control](overload.md)
+- [What admission takes for overload](admission-signals.md)
+- [A limit for one overloaded endpoint](endpoint-limit.md)
+- [The brownout on 45 machines](brownout.md)
+- [Reproducing the collapse in the simulation](collapse-simulation.md)
+
+## Store and replication
+
+- [Choosing the Raft library](raft-library.md)
+- [Recovering a replica whose disk cannot be trusted](replica-recovery.md)
+- [Keeping a replica within its heap, and its files readable](replica-memory.md)
+- [The cost of a log entry](replication-commit-path.md)
+- [Elections under congestion](elections-under-congestion.md)
+- [Replacing a store leader sooner](leader-failover.md)
+- [One leader search per process](leader-search.md)
+- [The cost of a new leader's first second](leader-takeover.md)
+- [Warming up the leader's code](leader-warm-up.md)
+- [The store's write path](store-writes.md)
+- [Deduplicating store writes](store-deduplication.md)
+- [Stalls and overload at a store leader](store-tail-latency.md)
+- [Isolating update and initial value functions](update-isolation.md)
+- [Paged reads](paged-reads.md)
+- [Backup and restore](backup.md)
+- [Resharding](resharding.md)
+
+## Speed
+
+- [Where a request's CPU time goes](roofline.md)
+- [The baseline](baseline.md)
+- [The cost of a hit through the API](in-process-hit.md)
+- [Which thread carries a handler](handler-scheduling.md)
+- [Links: flushes, clock and TLS provider](links.md)
+- [Batching a link's writes](write-batching.md)
+- [HTTP server](http-server.md)
+- [Many event loops on few cores](core-sharing.md)
+- [JVM settings for 100 processes on one machine](jvm-settings.md)
+- [Collector pauses](collector-pauses.md)
+- [Calls and frames per request at full size](mesh-cost.md)
+- [Scaling to many machines](scaling.md)
+- [Placing processes on hosts](placement.md)
+
+## PostgreSQL, Spring and the sidecar
+
+- [PostgreSQL as the source of truth](postgresql.md)
+- [One cluster per database, and what happens when it is down](postgresql-outage.md)
+- [Deriving the dependencies of SQL](sql-derivation.md)
+- [Inputs that the SQL derivation missed](sql-tracking-gaps.md)
+- [The cost of a tracked miss and write](sql-tracking-cost.md)
+- [Where the Spring starter caches](spring.md)
+- [How the Spring starter finds a method's inputs](spring-inputs.md)
+- [What the Spring starter costs](spring-cost.md)
+- [Sidecar](sidecar.md)
+- [What the sidecar may cache, and how it notices a restart](sidecar-freshness.md)
+
+## Operations and structure
+
+- [Rolling upgrades](rolling-upgrades.md)
+- [Turning TLS on by rolling restarts](rolling-tls.md)
+- [Cluster files and the local launcher](launcher.md)
+- [What a production process loads](packaging.md)
+- [Module and package boundaries](module-boundaries.md)
+- [Dashboard and hot keys](dashboard.md)
+- [Dashboard figures that are true](dashboard-figures.md)
+
+## Verification and benchmarks
+
+- [Finding protocol bugs by simulation](simulator.md)
+- [Making the Spin model exhaustive](spin-model.md)
+- [Checker design](checker.md)
+- [An independent check of the promises](independent-check.md)
+- [Faults against real processes](fault-campaign.md)
+- [How the benchmark measures](benchmark-method.md)
+- [The goodput search](goodput-search.md)
+- [A harness for a run that can be made only once](multihost-harness.md)
+- [Simulating the real runtime at full size](scale-simulation.md)
