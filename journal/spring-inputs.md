@@ -1,5 +1,7 @@
 # How the Spring starter finds a method's inputs
 
+The detectors of clocks, files and shared state below were later replaced by a [closed set](spring-closed-set.md).
+
 ## The problem
 
 The first starter ran a method on a new virtual thread, with arguments decoded from its key, so that thread-locals were "absent by

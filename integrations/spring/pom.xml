@@ -26,10 +26,23 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- Without it, Spring Cloud selects older versions of some modules than Spring Boot needs. -->
+      <dependency>
+        <groupId>org.springframework</groupId>
+        <artifactId>spring-framework-bom</artifactId>
+        <version>7.1.1</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-determinism</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-http-bridge</artifactId>
@@ -182,6 +195,13 @@
       <groupId>org.springframework.boot</groupId>
       <artifactId>spring-boot-starter-validation</artifactId>
       <version>${spring-boot.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-determinism</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -64,6 +64,7 @@ public final class CheckedRun {
   private @Nullable Set<Object> codecOwners;
   private volatile @Nullable Violation firstViolation;
   private volatile boolean isStopped;
+  volatile boolean recordsAllAllocations;
 
   public CheckedRun(CodePolicy policy, RunListener listener) {
     this.policy = policy;
@@ -161,6 +162,14 @@ public final class CheckedRun {
 
   private synchronized @Nullable Origin findOrigin(Object object) {
     return origins == null ? null : origins.get(object);
+  }
+
+  /**
+   * Extends {@link #isAllocated} to the classes without a checked field, such as plain records. It
+   * requires {@link ApplicationCode#enableCaptureChecks}.
+   */
+  public void recordAllAllocations() {
+    recordsAllAllocations = true;
   }
 
   /** Returns whether the run has allocated {@code object}, whose class has a checked field. */

@@ -1,6 +1,5 @@
 package dev.pulsecache.determinism;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.SharedValues;
@@ -8,6 +7,7 @@ import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +52,10 @@ public final class CodePolicy {
   final Profile profile;
   private final TrustedCalls trustedCalls;
   private final SharedValues sharedValues;
-  private final Cache<Object, Boolean> permittedValues =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  /** A map view, because the Spring starter treats a call of a Cache as the application's input. */
+  private final Map<Object, Boolean> permittedValues =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, Boolean>build().asMap();
 
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
     this.profile = profile;
@@ -121,7 +123,7 @@ public final class CodePolicy {
 
   /** Returns whether {@code value} has passed {@link #checkValue} for all runs. */
   boolean isKnownPermitted(Object value) {
-    return value instanceof String || permittedValues.getIfPresent(value) != null;
+    return value instanceof String || permittedValues.get(value) != null;
   }
 
   /** Returns why a run may not use {@code value}, which outlives it, or null. */

@@ -74,8 +74,17 @@ public final class Hooks {
 
   /** Links the hook in a constructor, which takes the new object. */
   public static CallSite linkAllocation(Lookup caller, String hookName, MethodType type) {
-    return linkConsumer(
-        type, FieldAccess.hasCheckedField(caller.lookupClass()) ? Hooks::recordAllocation : null);
+    if (FieldAccess.hasCheckedField(caller.lookupClass())) {
+      return linkConsumer(type, Hooks::recordAllocation);
+    }
+    return linkConsumer(type, Captures.areChecked ? Hooks::recordOptionalAllocation : null);
+  }
+
+  private static void recordOptionalAllocation(@Nullable Object object) {
+    CheckedRun run = CheckedRun.findCurrent();
+    if (run != null && run.recordsAllAllocations && object != null) {
+      run.addAllocatedObject(object);
+    }
   }
 
   private static void recordAllocation(@Nullable Object object) {

@@ -1,11 +1,8 @@
 package dev.pulsecache.spring;
 
-import static dev.pulsecache.spring.VolatileInputs.MONOTONIC_TIME_METHOD;
-import static dev.pulsecache.spring.VolatileInputs.SYSTEM_TIME_METHOD;
-
+import dev.pulsecache.determinism.ApplicationCode;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
@@ -22,14 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.springframework.util.ClassUtils;
 
 /**
  * Instruments the JVM so that each {@link Hook} calls its listener in {@link HookListeners}. JDK
@@ -46,43 +42,9 @@ final class Agent implements ClassFileTransformer {
   private static volatile @Nullable String failure = "it has not been installed";
   private static boolean hasAttemptedInstallation;
 
-  private record Target(
-      Hook hook, String classPattern, String className, List<String> methodNames) {
-    boolean matchesMethod(MethodModel method) {
-      if (hook == Hook.SYSTEM_TIME_READ) {
-        return method.code().stream()
-            .flatMap(CodeModel::elementStream)
-            .anyMatch(
-                element ->
-                    VolatileInputs.isTimeCall(element, SYSTEM_TIME_METHOD)
-                        || VolatileInputs.isTimeReference(element, SYSTEM_TIME_METHOD));
-      }
-      String name = method.methodName().stringValue();
-      String descriptor = method.methodTypeSymbol().displayDescriptor();
-      return methodNames.contains(name)
-          || methodNames.contains(name + descriptor.substring(0, descriptor.indexOf(')') + 1));
-    }
+  private final List<HookTarget> targets = HookTarget.listTargets();
 
-    boolean matchesClass(String internalName, List<String> supertypeNames) {
-      return switch (classPattern.charAt(0)) {
-        case '*' -> internalName.endsWith(className);
-        case '+' -> supertypeNames.contains(className);
-        default -> internalName.equals(className);
-      };
-    }
-  }
-
-  private final List<Target> targets = new ArrayList<>();
-
-  private Agent() {
-    for (Hook hook : Hook.values()) {
-      for (String target : hook.targets) {
-        List<String> words = List.of(target.split(" "));
-        String className = words.getFirst().replaceFirst("^[*+]", "");
-        targets.add(new Target(hook, words.getFirst(), className, words.subList(1, words.size())));
-      }
-    }
-  }
+  private Agent() {}
 
   /** Returns why inputs cannot be detected, or null. */
   static @Nullable String getFailure() {
@@ -95,40 +57,46 @@ final class Agent implements ClassFileTransformer {
       return;
     }
     hasAttemptedInstallation = true;
+    ApplicationCode.enableCaptureChecks();
+    ApplicationCode.setAssignmentListener(SharedFields::handleAssignment);
     try {
       Instrumentation instrumentation = ByteBuddyAgent.install();
       defineListeners(instrumentation);
       var _ = ThreadLocals.isUninitialized(ThreadLocal.withInitial(Object::new)); // Checks the JDK.
       failure = null;
       new Agent().transformClasses(instrumentation);
-    } catch (ReflectiveOperationException
-        | UnmodifiableClassException
-        | RuntimeException
-        | LinkageError e) {
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
       recordFailure(e);
     }
   }
 
   /** Instruments the loaded classes that {@code filter} accepts again. */
-  static synchronized void retransformClasses(Predicate<Class<?>> filter) {
+  private static void retransformClasses(Predicate<Class<?>> filter) {
     if (failure != null) {
       return;
     }
     Instrumentation instrumentation = ByteBuddyAgent.getInstrumentation();
-    Class<?>[] types =
+    Map<Boolean, List<Class<?>>> typesByLinkability =
         Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
             .filter(instrumentation::isModifiableClass)
             .filter(filter)
-            .filter(Agent::canLink)
-            .toArray(Class<?>[]::new);
+            .collect(Collectors.partitioningBy(Agent::canLink));
     try {
-      instrumentation.retransformClasses(types);
+      instrumentation.retransformClasses(
+          typesByLinkability.getOrDefault(true, List.of()).toArray(Class<?>[]::new));
+      for (Class<?> type : typesByLinkability.getOrDefault(false, List.of())) {
+        try {
+          instrumentation.retransformClasses(type);
+        } catch (LinkageError | InternalError _) {
+          // It lacks an optional dependency, and so can never run.
+        }
+      }
     } catch (UnmodifiableClassException | RuntimeException | LinkageError | InternalError e) {
       recordFailure(e);
     }
   }
 
-  /** A class that lacks an optional dependency never runs, and would fail the retransformation. */
+  /** Also returns false if only the parameter type of a constructor is missing. */
   private static boolean canLink(Class<?> type) {
     try {
       var _ = type.getConstructors(); // Links the class without initializing it.
@@ -170,12 +138,6 @@ final class Agent implements ClassFileTransformer {
                 LISTENERS,
                 builder -> {
                   builder.withFlags(AccessFlag.PUBLIC, AccessFlag.FINAL);
-                  HookInserter.addTimeMethod(
-                      LISTENERS, builder, SYSTEM_TIME_METHOD, Hook.SYSTEM_TIME_READ);
-                  HookInserter.addTimeMethod(
-                      LISTENERS, builder, MONOTONIC_TIME_METHOD, Hook.MONOTONIC_TIME_READ);
-                  ApplicationHookInserter.addHookMethods(LISTENERS, builder);
-                  WriterReferences.addBootstrapMethod(LISTENERS, builder);
                   for (Hook hook : Hook.values()) {
                     builder.withField(
                         hook.name(),
@@ -190,27 +152,13 @@ final class Agent implements ClassFileTransformer {
       listener.accept(null, null); // Loads its classes while loading cannot trigger a hook.
       listeners.getField(hook.name()).set(null, listener);
     }
-    ThreadIdentity.clearUses(); // Those calls were not the application's.
   }
 
-  private void transformClasses(Instrumentation instrumentation)
-      throws ClassNotFoundException, UnmodifiableClassException {
-    // A JDK class that first loaded inside the transformer would not be transformed.
-    for (Target target : targets) {
-      if (target.classPattern.matches("(java|sun|jdk/internal/foreign)/.*")) {
-        Class.forName(ClassUtils.convertResourcePathToClassName(target.classPattern), false, null);
-      }
-    }
+  private void transformClasses(Instrumentation instrumentation) {
+    targets.forEach(target -> target.checkClass(Agent.class.getClassLoader()));
     var _ = findTargets("", List.of());
-    var _ = ApplicationClasses.contains("", null);
-    var _ = VerifiedClasses.isStateGetter("", "");
-    var _ = VolatileInputs.mayReadSystemTime("", null, new byte[0]);
     instrumentation.addTransformer(this, true);
-    instrumentation.retransformClasses(
-        Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
-            .filter(instrumentation::isModifiableClass)
-            .filter(this::isTarget)
-            .toArray(Class<?>[]::new));
+    retransformClasses(this::isTarget);
   }
 
   private boolean isTarget(Class<?> type) {
@@ -218,14 +166,13 @@ final class Agent implements ClassFileTransformer {
         Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
             .map(supertype -> supertype.getName().replace('.', '/'))
             .toList();
-    return !findTargets(type.getName().replace('.', '/'), supertypeNames).isEmpty()
-        || VolatileInputs.mayReadSystemTime(type);
+    return !findTargets(type.getName().replace('.', '/'), supertypeNames).isEmpty();
   }
 
   /** Runs for every class that loads, so it uses no lambda, which would load more. */
-  private List<Target> findTargets(String internalName, List<String> supertypeNames) {
-    List<Target> matches = new ArrayList<>();
-    for (Target target : targets) {
+  private List<HookTarget> findTargets(String internalName, List<String> supertypeNames) {
+    List<HookTarget> matches = new ArrayList<>();
+    for (HookTarget target : targets) {
       if (target.matchesClass(internalName, supertypeNames)) {
         matches.add(target);
       }
@@ -252,45 +199,29 @@ final class Agent implements ClassFileTransformer {
     }
     try {
       // Parsing loads JDK classes, so it must not run for one of them.
-      List<Target> matches =
+      List<HookTarget> matches =
           findTargets(className, loader == null ? List.of() : listSupertypes(bytes));
-      if (loader != null
-          && VolatileInputs.mayReadSystemTime(className.replace('/', '.'), domain, bytes)) {
-        matches.add(new Target(Hook.SYSTEM_TIME_READ, className, className, List.of()));
-      }
-      if (loader != null && ApplicationClasses.contains(className.replace('/', '.'), domain)) {
-        return insertHooks(
-            bytes,
-            matches,
-            method ->
-                ApplicationHookInserter.supportsMethod(method)
-                    ? new ApplicationHookInserter(LISTENERS, method, loader, domain)
-                    : null);
-      }
-      return matches.isEmpty() ? null : insertHooks(bytes, matches, null);
+      return matches.isEmpty() ? null : insertHooks(bytes, matches);
     } catch (RuntimeException | LinkageError e) {
       recordFailure(e); // The JVM would ignore it.
       return null;
     }
   }
 
-  private static byte[] insertHooks(
-      byte[] bytes,
-      List<Target> matches,
-      @Nullable Function<MethodModel, @Nullable CodeTransform> firstInserters) {
+  private static byte[] insertHooks(byte[] bytes, List<HookTarget> matches) {
     // Generating stack maps would need every class that a method mentions, optional ones too.
     ClassFile classFile = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
     ClassModel model = classFile.parse(bytes);
+    for (HookTarget target : matches) {
+      target.checkMethods(model);
+    }
     return classFile.transformClass(
         model,
         (builder, element) -> {
-          CodeTransform inserters =
-              firstInserters != null && element instanceof MethodModel method
-                  ? firstInserters.apply(method)
-                  : null;
-          for (Target target : matches) {
+          CodeTransform inserters = null;
+          for (HookTarget target : matches) {
             if (element instanceof MethodModel method && target.matchesMethod(method)) {
-              var inserter = new HookInserter(LISTENERS, target.hook, method);
+              var inserter = new HookInserter(LISTENERS, target.hook(), method);
               inserters = inserters == null ? inserter : inserters.andThen(inserter);
             }
           }

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.determinism.ApplicationCode;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -101,7 +102,7 @@ final class CacheablePostProcessor implements BeanPostProcessor {
     if (chain.stream().anyMatch(CacheInterceptor.class::isInstance)) {
       return;
     }
-    ApplicationClasses.addOrganization(type.getName());
+    ApplicationCode.addOrganization(type);
     int index = findAdvisorIndex(chain);
     List<MethodInterceptor> validators =
         chain.stream().skip(index + 1L).map(MethodInterceptor.class::cast).toList();

@@ -1,6 +1,5 @@
 package dev.pulsecache.spring;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.CachePolicy;
@@ -45,7 +44,6 @@ final class CachedMethod {
   final SideEffects sideEffects = new SideEffects();
 
   final BeanTraits traits;
-  private final RepeatedOutputs repeatedOutputs = new RepeatedOutputs();
   private final AtomicReference<FieldReads> savedFieldReads =
       new AtomicReference<>(new FieldReads());
 
@@ -54,6 +52,9 @@ final class CachedMethod {
 
   /** The lower-case header name of each {@code @RequestHeader} parameter, or * for all headers. */
   final List<String> boundHeaderNames;
+
+  /** Whether no caller can tell a result from its copy. */
+  final boolean returnsPrimitive;
 
   private final boolean hasSpringCache;
 
@@ -83,6 +84,7 @@ final class CachedMethod {
     parameterNames = Stream.of(method.getParameters()).map(Parameter::getName).toList();
     cacheAtCallers = annotation.cacheAtCallers();
     hasSpringCache = AnnotatedElementUtils.hasAnnotation(method, Cacheable.class);
+    returnsPrimitive = method.getReturnType().isPrimitive() || method.getReturnType().isEnum();
     resultCodec = new ResultCodec(mapper, method);
     endpoint = node.getEndpoint(method.getName());
     endpoint.recentCalls.addParameterNames(parameterNames);
@@ -98,7 +100,7 @@ final class CachedMethod {
                 : new MethodCall(this, invocation, thread).answerCall());
   }
 
-  /** The expiry of a nested method accounts only for its own clocks, random numbers and files. */
+  /** The expiry of a nested method accounts only for its own untracked inputs. */
   private static @Nullable Object runNested(MethodInvocation invocation, ThreadState thread)
       throws Throwable {
     TrackingScope scope = thread.scope;
@@ -113,8 +115,11 @@ final class CachedMethod {
     }
   }
 
-  static @Nullable Object invokeTarget(MethodInvocation invocation) throws Throwable {
-    SharedFields.recordInheritedState(invocation.getThis());
+  static @Nullable Object invokeTarget(MethodInvocation invocation, TrackingScope scope)
+      throws Throwable {
+    if (scope.findContext() != null) {
+      scope.getChecker().checkEntryPoint(requireNonNull(invocation.getThis()));
+    }
     return invocation.proceed();
   }
 
@@ -122,7 +127,7 @@ final class CachedMethod {
   static @Nullable Object runRestricting(MethodInvocation invocation, TrackingScope scope)
       throws Throwable {
     Instant startTime = Instant.now();
-    Object result = invokeTarget(invocation);
+    Object result = invokeTarget(invocation, scope);
     if (result instanceof ResponseEntity<?> entity) {
       CachePolicy policy = SpringHeaders.createPolicy(entity.getHeaders(), startTime);
       if (policy.getUnsavedReason() != null) {
@@ -162,9 +167,8 @@ final class CachedMethod {
   }
 
   /** Checks a run that has ended, and whose key contains the id of {@code savedReads}. */
-  void checkLocalRun(TrackingScope scope, FieldReads savedReads, byte[] key, byte[] output) {
+  void checkLocalRun(TrackingScope scope, FieldReads savedReads) {
     scope.checkFields();
-    repeatedOutputs.checkRun(scope, key, output);
     if (savedReads.exceedsSettingLimit(scope.fieldReads)) {
       scope.markUncacheable(MissCause.TOO_MANY_SETTINGS);
     }
@@ -175,8 +179,7 @@ final class CachedMethod {
   }
 
   /** Checks the run of a forwarded request, whose hits compare no field. */
-  void checkRunForCaller(TrackingScope scope, byte[] body) {
-    repeatedOutputs.checkRun(scope, String.valueOf(scope.encodedArguments).getBytes(UTF_8), body);
+  void checkRunForCaller(TrackingScope scope) {
     scope.checkFields();
     SharedField field = scope.findContext() == null ? null : scope.fieldReads.findLocalField();
     if (field != null) {
@@ -184,7 +187,7 @@ final class CachedMethod {
       scope.markUncacheable(
           MissCause.create(
               "shared_state",
-              "it read the field " + field.getName() + ", so callers do not cache its results"));
+              "it read " + field.getName() + ", so callers do not cache its results"));
     } else if (scope.findContext() != null) {
       scope.fieldReads.addGrantingNode(node);
       scope.checkFields(); // An earlier assignment has revoked nothing.
@@ -200,7 +203,7 @@ final class CachedMethod {
   /** Returns why no call of this method may use the cache now, or null. */
   @Nullable MissCause findBypassCause() {
     if (Agent.getFailure() != null) {
-      return MissCause.create("no_agent", "the JVM is not instrumented: " + Agent.getFailure());
+      return MissCause.createAgentFailure();
     } else if (node.findFailure() != null) {
       return MissCause.createError("node_failed", "the node has failed: " + node.findFailure());
     } else if (endpoint.results.getMode() == CacheMode.OFF) {

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pulsecache.determinism.ApplicationCode;
 import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationConvention;
 import io.micrometer.observation.ObservationFilter;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.SpringProxy;
@@ -33,7 +35,9 @@ final class CallerClassifier {
           "brave.",
           "ch.qos.logback.",
           "com.fasterxml.",
+          "com.github.benmanes.caffeine.",
           "com.zaxxer.hikari.",
+          "dev.pulsecache.determinism.",
           "io.micrometer.core.",
           "io.micrometer.observation.",
           "io.micrometer.tracing.",
@@ -66,7 +70,6 @@ final class CallerClassifier {
    */
   private static final List<String> TASK_FORWARDER_PREFIXES =
       List.of(
-          "com.github.benmanes.caffeine.",
           "feign.",
           "io.github.resilience4j.",
           "io.micrometer.context.",
@@ -78,6 +81,17 @@ final class CallerClassifier {
           "reactor.core.scheduler.ParallelScheduler",
           "reactor.core.scheduler.Schedulers",
           "reactor.core.scheduler.SingleScheduler");
+
+  /**
+   * Besides the infrastructure, these wait only for their own tasks and read only their own
+   * parameters.
+   */
+  private static final Pattern FRAMEWORK_CLASS =
+      Pattern.compile(
+          "(com\\.sun|dev\\.pulsecache|feign|io\\.github\\.resilience4j|io\\.micrometer"
+              + "|io\\.netty|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate"
+              + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.jdbi|org\\.jooq|reactor"
+              + "|org\\.springframework(?!\\.expression))\\.");
 
   /** Expression languages and Groovy call through these. */
   private static final List<String> REFLECTION_PREFIXES =
@@ -162,6 +176,16 @@ final class CallerClassifier {
     return findCaller(_ -> false).filter(type -> isInfrastructure(type.getName())).isEmpty();
   }
 
+  static boolean isCalledOutsideFrameworks() {
+    return findCaller(_ -> false).filter(type -> !isFrameworkClass(type)).isPresent();
+  }
+
+  static boolean isFrameworkClass(Class<?> type) {
+    return !ApplicationCode.contains(type)
+        && (isInfrastructure(type.getName())
+            || FRAMEWORK_CLASS.matcher(type.getName()).lookingAt());
+  }
+
   /** Returns whether the caller only selects, names or tags an observation. */
   static boolean isInTelemetryCallback() {
     return WALKER.walk(
@@ -199,7 +223,7 @@ final class CallerClassifier {
     return !Executor.class.isAssignableFrom(type)
         && !Executor.class.isAssignableFrom(type.getNestHost())
         && (type.getPackageName().equals(Hook.class.getPackageName())
-            || ApplicationClasses.hasPrefix(type.getName()));
+            || ApplicationCode.contains(type));
   }
 
   private static boolean isInWrappedExecutor() {
@@ -262,7 +286,7 @@ final class CallerClassifier {
         .skip(1);
   }
 
-  static boolean isInfrastructure(String className) {
+  private static boolean isInfrastructure(String className) {
     return INFRASTRUCTURE_PREFIXES.stream().anyMatch(className::startsWith);
   }
 }

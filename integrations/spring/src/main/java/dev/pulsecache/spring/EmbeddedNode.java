@@ -5,6 +5,9 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.determinism.CodePolicy;
+import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.ProcessHost;
@@ -20,14 +23,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /** The application's {@link ServiceNode} with its event loop, admin server and meters. */
 final class EmbeddedNode implements MeterBinder, AutoCloseable {
+  private static final Set<EmbeddedNode> openNodes = ConcurrentHashMap.newKeySet();
+
+  final CodePolicy codePolicy;
   final ServiceNode serviceNode;
   final InstanceConfig instance;
 
@@ -37,6 +45,9 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   private volatile @Nullable PostgresTracker tracker;
 
   EmbeddedNode(PulseProperties properties) throws IOException {
+    codePolicy =
+        new CodePolicy(
+            Profile.SPRING, TrustedCalls.parse(Profile.SPRING, properties.trustedCalls()));
     var watcher = new ClusterFileWatcher(Path.of(properties.clusterFile()));
     ClusterConfig config = watcher.getConfig();
     if (!(config.getProcess(properties.instanceId()) instanceof InstanceConfig instanceConfig)) {
@@ -62,6 +73,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
       host.close();
       throw e;
     }
+    openNodes.add(this);
   }
 
   MethodEndpoint getEndpoint(String methodName) {
@@ -84,6 +96,25 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
               TimeUnit.NANOSECONDS)
           .join();
     }
+  }
+
+  /** Like {@link #dropResults}, but inside an instrumented method, which must not fail. */
+  void dropResultsInListener() {
+    try {
+      ThreadState.callWithState(
+          thread ->
+              thread.callUnobserved(
+                  () -> {
+                    dropResults();
+                    return true;
+                  }));
+    } catch (CompletionException | RejectedExecutionException _) {
+      // The node has stopped, or the leases of its callers have expired.
+    }
+  }
+
+  static void dropResultsOfAllNodes() {
+    openNodes.forEach(EmbeddedNode::dropResultsInListener);
   }
 
   /** Returns why the node has stopped itself, or null. Only a restart recovers from that. */
@@ -124,5 +155,6 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   @Override
   public void close() {
     host.close();
+    openNodes.remove(this);
   }
 }

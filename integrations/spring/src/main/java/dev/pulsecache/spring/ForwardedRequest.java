@@ -92,10 +92,7 @@ final class ForwardedRequest extends HttpServletRequestWrapper {
                 .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
                 .takeWhile(type -> !FilterChain.class.isAssignableFrom(type))
                 .filter(type -> !ServletRequest.class.isAssignableFrom(type))
-                .anyMatch(
-                    type ->
-                        !VolatileInputs.isFrameworkClass(
-                            type.getName(), type.getProtectionDomain())));
+                .anyMatch(type -> !CallerClassifier.isFrameworkClass(type)));
   }
 
   @Override

@@ -42,6 +42,14 @@ final class HandlerFrames {
 
   /** Returns whether only transparent frames separate the starter's advice from Spring MVC. */
   static boolean isCalledBySpringMvc() {
+    return isCalledBy(InvocableHandlerMethod.class.getName());
+  }
+
+  static boolean isCalledByGraphQl() {
+    return isCalledBy("org.springframework.graphql.data.method.InvocableHandlerMethodSupport");
+  }
+
+  private static boolean isCalledBy(String className) {
     return WALKER.walk(
         frames ->
             frames
@@ -49,7 +57,7 @@ final class HandlerFrames {
                 .dropWhile(type -> !IS_TRANSPARENT.get(type))
                 .dropWhile(IS_TRANSPARENT::get)
                 .findFirst()
-                .filter(InvocableHandlerMethod.class::equals)
+                .filter(type -> type.getName().equals(className))
                 .isPresent());
   }
 

@@ -1,7 +1,6 @@
 package dev.pulsecache.spring;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /** An event that the {@link Agent} reports, and the methods in which it does. */
 enum Hook {
@@ -59,11 +58,6 @@ enum Hook {
   FUTURE_CHAINING(
       "java/util/concurrent/CompletableFuture newIncompleteFuture toCompletableFuture allOf anyOf"),
 
-  /** Like a future, a hot publisher delivers what was computed for another subscriber. */
-  PUBLISHER_CREATION(listHotPublisherTargets("<init>")),
-
-  PUBLISHER_SUBSCRIPTION(listHotPublisherTargets("subscribe subscribeOrReturn block")),
-
   FUTURE_CREATION(
       "java/util/concurrent/CompletableFuture <init>",
       "java/util/concurrent/FutureTask <init>",
@@ -104,17 +98,6 @@ enum Hook {
   THREAD_LOCAL_WRITE("java/lang/ThreadLocal set remove"),
   SCOPED_VALUE_READ("java/lang/ScopedValue get isBound orElse orElseThrow"),
 
-  /** Precedes the application's calls of {@code Thread.currentThread}. */
-  CURRENT_THREAD_READ,
-
-  /** Precedes the application's calls of {@code Thread.threadId} and {@code getId}. */
-  THREAD_ID_READ,
-
-  /**
-   * Precedes the application's calls of {@code Thread.setName} and {@code setContextClassLoader}.
-   */
-  THREAD_WRITE,
-
   /** Reads the entry that the argument names, or else all entries. */
   MDC_READ(
       "org/slf4j/MDC get getCopyOfContextMap getMDCAdapter",
@@ -147,7 +130,7 @@ enum Hook {
   /** Reads a trace id or logging context that is in no key. The caller decides, as above. */
   DIAGNOSTIC_CONTEXT_READ(
       "org/slf4j/MDC popByKey getCopyOfDequeByKey",
-      "+org/slf4j/spi/MDCAdapter get getCopyOfContextMap getPropertyMap popByKey getCopyOfDequeByKey",
+      "+org/slf4j/spi/MDCAdapter get getCopyOfContextMap popByKey getCopyOfDequeByKey",
       "org/apache/logging/log4j/ThreadContext peek pop getDepth cloneStack getImmutableStack isEmpty getThreadContextMap",
       "+io/micrometer/tracing/TraceContext traceId spanId parentId",
       "brave/propagation/TraceContext traceId traceIdString spanId spanIdString",
@@ -164,96 +147,31 @@ enum Hook {
       "io/micrometer/observation/transport/RequestReplyReceiverContext getResponse",
       "org/springframework/http/server/observation/ServerRequestObservationContext getPathPattern"),
 
-  /** Reads the wall clock or a random number. */
-  VOLATILE_READ(
-      "java/time/Clock currentInstant",
-      "java/time/Clock$SystemClock millis",
-      "java/time/Clock$SystemInstantSource millis",
-      "java/util/Date <init>()",
-      "java/util/GregorianCalendar <init>() <init>(TimeZone,Locale)",
-      "java/util/Calendar getInstance",
-      "+io/micrometer/core/instrument/Clock wallTime monotonicTime",
-      "org/apache/commons/lang3/time/StopWatch getStartInstant getStartTime getStopInstant getStopTime",
-      "reactor/core/scheduler/Scheduler now",
-      "java/util/Random next nextGaussian",
-      "java/util/SplittableRandom nextSeed",
-      "*MixRandom nextInt nextLong",
-      "jdk/internal/random/L64X128StarStarRandom nextLong",
-      "jdk/internal/random/Xoroshiro128PlusPlus nextLong",
-      "jdk/internal/random/Xoshiro256PlusPlus nextLong",
-      "java/util/random/RandomGenerator of getDefault",
-      "java/util/concurrent/ThreadLocalRandom nextSeed",
-      "java/security/SecureRandom nextBytes generateSeed"),
-
   /** Has the new id as its argument. */
   ID_CREATION("java/util/UUID randomUUID"),
 
-  /**
-   * Precedes each call of the native {@code System.currentTimeMillis} outside the frameworks. The
-   * argument is the name of the calling class, or null for a method reference.
-   */
-  SYSTEM_TIME_READ,
+  /** The bean may read settings or a clock by code that is not the application's. */
+  BEAN_CREATION(
+      "org/springframework/beans/factory/support/AbstractAutowireCapableBeanFactory doCreateBean"),
 
-  /** Precedes the application's calls of {@code System.nanoTime}, and those of stopwatches. */
-  MONOTONIC_TIME_READ(
-      "com/google/common/base/Stopwatch elapsedNanos",
-      "org/apache/commons/lang3/time/StopWatch getNanoTime split",
-      "org/springframework/util/StopWatch stop"),
-
-  /** Precedes each foreign function, and the application's calls of its own native methods. */
-  NATIVE_CALL("jdk/internal/foreign/abi/SharedUtils checkSymbol"),
-
-  /** Has the object, or the class of a static field, and the field's name as its arguments. */
-  FIELD_READ,
-
-  /** Follows an assignment, with the same arguments. */
-  FIELD_WRITE,
-
-  /** Precedes and follows a call that may remove or replace a part of its receiver's content. */
-  CONTENT_WRITE,
-
-  /**
-   * Follows such a call instead. The argument is an array of two values, which differ after a
-   * change.
-   */
-  CONTENT_REPLACEMENT,
-
-  /**
-   * Links a method reference to such a call. The arguments are the caller's lookup, and an array of
-   * the call site's type and the target.
-   */
-  WRITER_LINKAGE,
-
-  /** Has the bean as its argument. Lambdas of {@code @Bean} methods pass their parameters too. */
-  BEAN_LOOKUP(
-      "org/springframework/beans/factory/support/AbstractBeanFactory doGetBean",
-      "*DefaultListableBeanFactory$DependencyObjectProvider getObject getIfAvailable getIfUnique"),
-
-  /** Reads the setting that the argument names, or else all system properties. */
+  /** Reads the setting that the argument names. */
   SETTING_READ(
-      "java/lang/System getProperty getProperties",
-      "+jakarta/servlet/ServletContext getAttribute",
-      "org/springframework/beans/factory/support/AbstractBeanFactory resolveEmbeddedValue",
+      "java/lang/System getProperty",
       "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"
-          + " resolvePlaceholders resolveRequiredPlaceholders getSystemProperties"),
+          + " resolvePlaceholders resolveRequiredPlaceholders"),
 
-  /** Precedes the application's calls that {@link VerifiedClasses#isStateGetter} matches. */
-  FRAMEWORK_STATE_READ,
+  /** Precedes each return of these methods. Permitted calls such as String.format read both. */
+  DEFAULT_CHANGE(
+      "java/util/Locale setDefault(Locale$Category,Locale)", "java/util/TimeZone setDefault"),
 
-  /** This returns a bundle once for each locale, or on each use if bundles expire. */
-  BUNDLE_LOAD("org/springframework/context/support/ResourceBundleMessageSource doGetBundle"),
-
-  /** Starts a method of the application that is too long or too old for the hooks above. */
-  UNOBSERVED_METHOD,
-
-  FILE_READ(
-      "java/io/File exists isFile isDirectory length lastModified normalizedList",
-      "java/io/FileInputStream open",
-      "java/io/RandomAccessFile open",
-      "java/nio/channels/FileChannel open",
-      "java/nio/channels/AsynchronousFileChannel open",
-      "java/nio/file/Files newInputStream newByteChannel newDirectoryStream readAttributes"
-          + " readSymbolicLink exists notExists isDirectory isRegularFile isReadable"),
+  /** Runs what an annotation or a mapping file declares, which may read a clock. */
+  DECLARED_CODE(
+      "org/springframework/expression/spel/support/StandardTypeLocator findType",
+      "org/apache/ibatis/ognl/ASTStaticMethod getValueBody",
+      "org/apache/ibatis/ognl/ASTCtor getValueBody",
+      "*/constraintvalidators/bv/time/AbstractInstantBasedTimeValidator isValid",
+      "*/constraintvalidators/bv/time/AbstractEpochBasedTimeValidator isValid",
+      "*/constraintvalidators/bv/time/AbstractJavaTimeValidator isValid"),
 
   /** A hit in these caches replaces a query or call, and so hides its dependencies. */
   CACHE_READ(
@@ -264,12 +182,6 @@ enum Hook {
       "+com/github/benmanes/caffeine/cache/Cache get getAll getIfPresent getAllPresent asMap",
       "+com/github/benmanes/caffeine/cache/LoadingCache get getAll",
       "+com/github/benmanes/caffeine/cache/AsyncCache get getAll getIfPresent asMap",
-      "+com/github/benmanes/caffeine/cache/LocalCache " + Hook.MAP_READERS,
-      "*LocalCache$KeySetView " + Hook.VIEW_READERS,
-      "*LocalCache$ValuesView " + Hook.VIEW_READERS,
-      "*LocalCache$EntrySetView " + Hook.VIEW_READERS,
-      "com/google/common/cache/LocalCache " + Hook.MAP_READERS,
-      "com/google/common/cache/LocalCache$HashIterator hasNext",
       "com/google/common/base/Suppliers$ExpiringMemoizingSupplier get",
       "+com/google/common/cache/Cache get getIfPresent getAllPresent asMap",
       "+com/google/common/cache/LoadingCache get getAll",
@@ -310,11 +222,6 @@ enum Hook {
   /** A fallback after a refusal or a timeout has no I/O that would reveal it. */
   EXCEPTION_CREATION("java/lang/Throwable <init>");
 
-  private static final String MAP_READERS =
-      "get getOrDefault getIfPresent containsKey containsValue compute computeIfAbsent"
-          + " computeIfPresent merge putIfAbsent keySet values entrySet forEach size isEmpty";
-  private static final String VIEW_READERS = "contains forEach iterator spliterator toArray";
-
   /**
    * Each is an internal class name and method names. In the former, a leading * matches any prefix,
    * and a leading + selects the direct subtypes. A method name with a parameter list selects one
@@ -325,28 +232,5 @@ enum Hook {
 
   Hook(String... targets) {
     this.targets = List.of(targets);
-  }
-
-  private static String[] listHotPublisherTargets(String methodNames) {
-    return Stream.of(
-            "MonoCacheTime",
-            "MonoCacheInvalidateIf",
-            "MonoCacheInvalidateWhen",
-            "DirectProcessor",
-            "EmitterProcessor",
-            "NextProcessor",
-            "ReplayProcessor",
-            "UnicastProcessor",
-            "FluxReplay",
-            "FluxPublish",
-            "SinkManyReplayProcessor",
-            "SinkManyEmitterProcessor",
-            "SinkManyBestEffort",
-            "SinkManyUnicast",
-            "SinkManyUnicastNoBackpressure",
-            "SinkEmptyMulticast",
-            "SinkOneMulticast")
-        .map(name -> "reactor/core/publisher/" + name + " " + methodNames)
-        .toArray(String[]::new);
   }
 }

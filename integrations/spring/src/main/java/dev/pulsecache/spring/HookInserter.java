@@ -1,6 +1,5 @@
 package dev.pulsecache.spring;
 
-import static dev.pulsecache.spring.VolatileInputs.SYSTEM_TIME_METHOD;
 import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Long;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -9,19 +8,15 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassBuilder;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
@@ -36,30 +31,6 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   private static final MethodTypeDesc ACCEPT_TYPE =
       MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
 
-  /** Adds the method that replaces {@code System::name} in method references. */
-  static void addTimeMethod(ClassDesc listeners, ClassBuilder builder, String name, Hook hook) {
-    var type = MethodTypeDesc.of(CD_long);
-    builder.withMethodBody(
-        name,
-        type,
-        ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
-        code ->
-            code.getstatic(listeners, hook.name(), LISTENER_TYPE)
-                .aconst_null()
-                .aconst_null()
-                .invokeinterface(LISTENER_TYPE, "accept", ACCEPT_TYPE)
-                .invokestatic(ClassDesc.of("java.lang.System"), name, type)
-                .lreturn());
-  }
-
-  static void redirectTimeReference(
-      CodeBuilder code, CodeElement element, ClassDesc listeners, String name) {
-    var call = (InvokeDynamicInstruction) element;
-    ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
-    arguments[1] = VolatileInputs.describeTimeMethod(listeners, name);
-    code.invokedynamic(call.invokedynamic().asSymbol().withArgs(arguments));
-  }
-
   @Override
   public void atStart(CodeBuilder code) {
     if (hook == Hook.TIMED_WAIT_START) {
@@ -69,10 +40,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
             .invokestatic(CD_Long, "valueOf", MethodTypeDesc.of(CD_Long, CD_long));
         callListener(code, hook);
       }
-    } else if (!isConstructor()
-        && hook != Hook.SYSTEM_TIME_READ
-        && hook != Hook.TASK_START
-        && !reportsResult()) {
+    } else if (!reportsReturn() && hook != Hook.TASK_START && !reportsResult()) {
       loadArgument(code);
       callListener(code, hook);
     }
@@ -80,20 +48,11 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
-    if (hook == Hook.SYSTEM_TIME_READ
-        && VolatileInputs.isTimeReference(element, SYSTEM_TIME_METHOD)) {
-      redirectTimeReference(code, element, listeners, SYSTEM_TIME_METHOD);
-    } else if (hook == Hook.SYSTEM_TIME_READ) {
-      if (VolatileInputs.isTimeCall(element, SYSTEM_TIME_METHOD)) {
-        String className = method.parent().orElseThrow().thisClass().asInternalName();
-        callListener(code.ldc(className.replace('/', '.')), hook);
-      }
-      code.with(element);
-    } else if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
+    if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
       callListener(code.aconst_null(), Hook.TIMED_WAIT_END);
       code.with(element);
-    } else if (isConstructor() && element instanceof ReturnInstruction) {
-      callListener(code.aconst_null(), hook); // The receiver is initialized only now.
+    } else if (reportsReturn() && element instanceof ReturnInstruction) {
+      callListener(code.aconst_null(), hook);
       code.with(element);
     } else if (reportsResult()
         && element instanceof ReturnInstruction exit
@@ -119,14 +78,12 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   }
 
   private boolean reportsResult() {
-    return hook == Hook.STATUS_CHECK
-        || hook == Hook.ID_CREATION
-        || hook == Hook.BEAN_LOOKUP
-        || hook == Hook.BUNDLE_LOAD;
+    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION;
   }
 
-  private boolean isConstructor() {
-    return method.methodName().equalsString("<init>");
+  /** A constructor's receiver is initialized only then. */
+  private boolean reportsReturn() {
+    return method.methodName().equalsString("<init>") || hook == Hook.DEFAULT_CHANGE;
   }
 
   private void loadArgument(CodeBuilder code) {
@@ -143,8 +100,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   /** Consumes the listener's second argument from the operand stack. */
   private void callListener(CodeBuilder code, Hook event) {
     code.getstatic(listeners, event.name(), LISTENER_TYPE).swap();
-    // A constructor may read the time before its receiver is initialized.
-    if (method.flags().has(AccessFlag.STATIC) || event == Hook.SYSTEM_TIME_READ) {
+    if (method.flags().has(AccessFlag.STATIC)) {
       code.aconst_null();
     } else {
       code.aload(0);
@@ -152,13 +108,9 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     code.swap().invokeinterface(LISTENER_TYPE, "accept", ACCEPT_TYPE);
   }
 
+  /** The new code has no branch and no local variable, so the original frames stay valid. */
   @Override
   public void atEnd(CodeBuilder code) {
-    copyFrames(method, code);
-  }
-
-  /** The new code has no branch and no local variable, so the original frames stay valid. */
-  static void copyFrames(MethodModel method, CodeBuilder code) {
     method
         .code()
         .flatMap(original -> original.findAttribute(Attributes.stackMapTable()))

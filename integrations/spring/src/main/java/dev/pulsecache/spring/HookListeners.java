@@ -7,6 +7,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.springframework.core.env.Environment;
 
 /**
  * Decides what each {@link Hook} means for the current thread's result. The listeners run inside
@@ -23,23 +24,13 @@ final class HookListeners {
 
   static BiConsumer<@Nullable Object, @Nullable Object> createListener(Hook hook) {
     return switch (hook) {
-      case FIELD_READ -> SharedFields::handleRead;
-      case FIELD_WRITE -> SharedFields::handleWrite;
-      case CONTENT_WRITE -> (object, _) -> ContentVersions.handleWrite(object);
-      case CONTENT_REPLACEMENT -> ContentVersions::handleReplacement;
-      case WRITER_LINKAGE -> WriterReferences::replaceTarget;
+      case DEFAULT_CHANGE -> (_, _) -> EmbeddedNode.dropResultsOfAllNodes();
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
       case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
-      case THREAD_WRITE -> (_, _) -> ThreadIdentity.recordUse(/* isWrite= */ true);
-      case CURRENT_THREAD_READ ->
-          (receiver, argument) -> {
-            ThreadIdentity.recordUse(/* isWrite= */ false);
-            handleEvent(hook, receiver, argument);
-          };
       case STATUS_CHECK ->
           (receiver, status) -> {
             if (isRefusal(status)) {
@@ -153,6 +144,10 @@ final class HookListeners {
     RecordedInputs inputs = scope.inputs;
     if (inputs != null && receiver instanceof ScopedValue<?> variable) {
       inputs.deferInput(new Input.Binding(variable)); // The run's own bindings have ended by then.
+      scope.getChecker().addKeyObjects(variable.isBound() ? variable.get() : null);
+    }
+    if (hook == Hook.SETTING_READ && argument instanceof String name) {
+      SharedSettings.recordRead(scope, (Environment) receiver, name);
     }
     boolean isBaggage =
         switch (hook) {
@@ -223,8 +218,7 @@ final class HookListeners {
         checkOwnership(scope, receiver);
         scope.recordResultWait();
       }
-      case PUBLISHER_SUBSCRIPTION -> checkOwnership(scope, receiver);
-      case FUTURE_CREATION, PUBLISHER_CREATION -> scope.addFuture(requireNonNull(receiver));
+      case FUTURE_CREATION -> scope.addFuture(requireNonNull(receiver));
       case FUTURE_CHAINING -> {
         for (Object source :
             argument instanceof Object[] sources ? sources : new Object[] {receiver}) {
@@ -233,7 +227,7 @@ final class HookListeners {
       }
       case THREAD_EXCHANGE -> scope.recordThreadExchange();
       case THREAD_SIGNAL -> {
-        if (VolatileInputs.isCalledOutsideFrameworks()) {
+        if (CallerClassifier.isCalledOutsideFrameworks()) {
           scope.recordResultWait();
         }
       }
@@ -246,54 +240,17 @@ final class HookListeners {
                   "found a " + receiver.getClass().getName() + " unavailable"));
         }
       }
-      case VOLATILE_READ -> {
-        if (VolatileInputs.isReadByApplication(scope.isInMethod)
-            && !VolatileInputs.isCalendarConversion(receiver)) {
-          scope.recordVolatileInput(MissCause.CLOCK_OR_RANDOM);
-        }
-      }
-      case FILE_READ -> {
-        if (VolatileInputs.isFileInput(scope.isInMethod)) {
-          scope.recordVolatileInput(MissCause.FILE);
-        }
-      }
-      case SYSTEM_TIME_READ -> {
-        if (scope.isInMethod
-            || argument == null
-            || ApplicationClasses.hasPrefix((String) argument)) {
-          scope.recordVolatileInput(MissCause.CLOCK_OR_RANDOM);
-        }
-      }
       case ID_CREATION -> {
         if (!scope.isInMethod) {
           scope.filterIds.add(TracingIds.abbreviateId(String.valueOf(argument)));
         }
       }
-      case NATIVE_CALL -> {
-        // Only a foreign function has an argument, and frameworks call those too.
-        if (argument == null || VolatileInputs.isReadByApplication(scope.isInMethod)) {
-          scope.recordVolatileInput(MissCause.NATIVE_CODE);
-        }
-      }
-      case MONOTONIC_TIME_READ -> {
-        if (scope.isInMethod) {
-          scope.hasReadMonotonicTime = true;
-        }
-      }
-      case CURRENT_THREAD_READ -> scope.fieldReads.readsCurrentThread = true;
-      case THREAD_ID_READ -> {
-        if (scope.isInMethod) {
-          scope.hasReadThreadId = true;
-        }
-      }
-      case BEAN_LOOKUP -> SharedFields.recordBeanLookup(scope, argument);
-      case SETTING_READ -> SharedSettings.recordRead(scope, receiver, (String) argument);
-      case FRAMEWORK_STATE_READ -> scope.recordVolatileInput(MissCause.FRAMEWORK_STATE);
-      case BUNDLE_LOAD -> scope.recordVolatileInput(MissCause.FILE);
-      case UNOBSERVED_METHOD -> scope.markUncacheable(MissCause.UNOBSERVED_METHOD);
+      case BEAN_CREATION -> scope.recordVolatileInput(MissCause.createBeanCreation(argument));
+      case DECLARED_CODE ->
+          scope.getChecker().checkDeclaredCode(requireNonNull(receiver).getClass());
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
       case EXCEPTION_CREATION -> {
-        if (receiver != null && !DeterministicExceptions.contains(receiver.getClass())) {
+        if (receiver != null && DeterministicExceptions.mayBeTransient(receiver.getClass())) {
           scope.markUncacheable(
               MissCause.createError(
                   "error", "it threw or caught " + receiver.getClass().getName()));

@@ -96,10 +96,10 @@ final class KeyEncoder {
     return new KeyEncoder(false).encodeRoot(value);
   }
 
-  /** Lists {@code value} and its parts, in an order that {@link #encodeContent} determines. */
+  /** Lists {@code value} and its parts that an encoding covers. */
   static List<Object> listParts(Object value) {
     List<Object> parts = new ArrayList<>();
-    var encoder = new KeyEncoder(false);
+    var encoder = new KeyEncoder(true);
     encoder.visitedParts = parts;
     var _ = encoder.encodeRoot(value);
     return parts;

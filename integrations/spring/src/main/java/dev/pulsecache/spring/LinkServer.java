@@ -63,7 +63,7 @@ final class LinkServer implements SmartLifecycle {
   }
 
   private HttpMessage observeRead(IntegrationContext context, Supplier<HttpMessage> forwarding) {
-    var scope = new TrackingScope(context, false);
+    var scope = new TrackingScope(context, node.codePolicy, /* isCacheable= */ false);
     readScopes.put(context, scope);
     try {
       HttpMessage response = forwarding.get();
@@ -72,7 +72,7 @@ final class LinkServer implements SmartLifecycle {
       if (scope.isCacheable && TracingIds.containsAny(HttpMessage.CODEC.encode(response), ids)) {
         scope.markUncacheable(MissCause.TRACING_ID);
       }
-      scope.outputChecker.accept(response);
+      scope.finalCheck.run();
       return response;
     } finally {
       readScopes.remove(context);

@@ -32,7 +32,9 @@ import org.springframework.web.servlet.HandlerMapping;
  * <ul>
  *   <li>If only a message converter does, the rendered response. {@link ResultHandler} writes a
  *       hit.
- *   <li>If advice or a Java caller does, the value itself, provided that it can be copied exactly.
+ *   <li>If advice or Spring for GraphQL does, the value, provided that it can be copied exactly.
+ *   <li>If Java code does, nothing but a primitive or an enum constant, since it may compare the
+ *       value by identity.
  *   <li>If another service may cache it, the response to the enclosing forwarded request.
  * </ul>
  */
@@ -86,6 +88,11 @@ final class MethodCall {
     if (isCacheableAtCallers()) {
       return runForCaller();
     }
+    MissCause filterCause =
+        handler != null && method.cacheAtCallers ? thread.scope.findFilterCause() : null;
+    if (filterCause != null) {
+      endpoint.reportFilterCause(filterCause);
+    }
     thread.scope.markUncacheable(MissCause.NOT_CACHEABLE_AT_CALLERS);
     boolean isRendered =
         handler != null
@@ -112,13 +119,19 @@ final class MethodCall {
             savedReads,
             invocation.getArguments(),
             completion,
-            /* auditedOutput= */ lookup.output);
+            /* isAudit= */ lookup.output != null);
     if (lookup.cause != null) {
       run.skipTracking(lookup.cause);
-    } else if (handler != null) {
-      applyPresetExpiry(run.scope);
+    } else {
+      run.scope.getChecker().addKeyObjects(invocation.getArguments());
+      if (!isRendered) {
+        run.scope.getChecker().recordAllAllocations();
+      }
+      if (handler != null) {
+        applyPresetExpiry(run.scope);
+      }
     }
-    Object result = run.callRecorded(() -> CachedMethod.invokeTarget(invocation));
+    Object result = run.callRecorded(() -> CachedMethod.invokeTarget(invocation, run.scope));
     if (lookup.cause != null) {
       run.abort(lookup.cause);
     } else if (!MethodValidator.isRenderedAtOnce(result)) {
@@ -165,7 +178,6 @@ final class MethodCall {
   /** Returns whether an input that a caller's hit would skip is known before the run. */
   private boolean hasLocalInput() {
     TrackingScope scope = thread.scope;
-    scope.includeLibraryState();
     return method.readsLocalField()
         || scope.fieldReads.findLocalField() != null
         || scope.fieldReads.findChangedField() != null
@@ -178,7 +190,7 @@ final class MethodCall {
     Map<String, String> arguments = formatArguments();
     scope.causeListener = cause -> endpoint.reportForwardedCall(arguments, cause);
     scope.encodedArguments = KeyEncoder.encodeValue(invocation.getArguments());
-    scope.outputChecker = message -> method.checkRunForCaller(scope, message.getBody());
+    scope.finalCheck = () -> method.checkRunForCaller(scope);
     scope.isCacheable = true;
     scope.isInMethod = true;
     // Spring MVC runs this callback after the rendering, and before it returns to the filters.
@@ -207,6 +219,12 @@ final class MethodCall {
   private Lookup lookUpResult(boolean isRendered, FieldReads savedReads) {
     var source = new Input.Source(thread, request, response);
     MissCause cause = hasForeignAttributes ? MissCause.FOREIGN_REQUEST : method.findBypassCause();
+    if (cause == null
+        && handler == null
+        && !method.returnsPrimitive
+        && !HandlerFrames.isCalledByGraphQl()) {
+      cause = MissCause.JAVA_CALLER;
+    }
     String arguments = null;
     if (cause == null) {
       PersistenceState persistence = PersistenceState.readState(thread);
@@ -242,11 +260,6 @@ final class MethodCall {
       // The other run may have added inputs to the key.
       inputs = new RecordedInputs(method.inputList, source, arguments);
       output = endpoint.results.findResult(inputs.getInitialKey());
-    }
-    if (output != null
-        && (savedReads.hasStateOfCurrentThread()
-            || ThreadIdentity.mayBeInput(thread, savedReads))) {
-      return new Lookup(inputs, MissCause.THREAD_KEY, null);
     }
     // Reading an input can run the application's code, such as a locale resolver with a query.
     return new Lookup(

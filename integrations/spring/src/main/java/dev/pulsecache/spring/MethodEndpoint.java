@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
 /** The endpoint {@code SERVICE.METHOD}, which methods of the same name share. Thread-safe. */
 final class MethodEndpoint {
   private static final Logger logger = LoggerFactory.getLogger(MethodEndpoint.class);
+
+  /** Beyond this, only the first cause with each tag is logged. */
+  private static final int MAX_LOGGED_CAUSE_COUNT = 100;
+
   private static final long MAX_COALESCING_WAIT_MS = 1000;
 
   final String name;
@@ -32,6 +36,7 @@ final class MethodEndpoint {
 
   private final List<MeterRegistry> registries;
   private final Set<String> loggedTags = ConcurrentHashMap.newKeySet();
+  private final Set<MissCause> loggedCauses = ConcurrentHashMap.newKeySet();
   private final Map<ByteBuffer, CountDownLatch> runsByKey = new ConcurrentHashMap<>();
 
   /** Waiting for another run pays only if its result is saved. */
@@ -86,16 +91,26 @@ final class MethodEndpoint {
     recentCalls.addCall(arguments.toString().getBytes(UTF_8), arguments, List.of(), state);
   }
 
-  /**
-   * Counts {@code cause}, and logs the first of each kind that needs a change of the application.
-   */
+  /** Logs why the code before the method keeps its results from callers. */
+  void reportFilterCause(MissCause cause) {
+    if (loggedCauses.size() < MAX_LOGGED_CAUSE_COUNT && loggedCauses.add(cause)) {
+      logger.warn(
+          "Callers do not cache a result of {}, because of a filter or an interceptor: {}",
+          name,
+          cause.description());
+    }
+  }
+
+  /** Counts {@code cause}, and logs it once if it needs a change of the application. */
   void reportCause(MissCause cause) {
     for (MeterRegistry registry : registries) {
       registry
           .counter("pulse.spring.uncacheable", "endpoint", name, "reason", cause.tag())
           .increment();
     }
-    if (cause.reason() != UnsavedReason.NOT_REQUESTED && loggedTags.add(cause.tag())) {
+    boolean isNewTag = loggedTags.add(cause.tag());
+    boolean isNewCause = loggedCauses.size() < MAX_LOGGED_CAUSE_COUNT && loggedCauses.add(cause);
+    if (cause.reason() != UnsavedReason.NOT_REQUESTED && (isNewTag || isNewCause)) {
       logger.warn("A result of {} is not cached: {}", name, cause.description());
     }
   }

@@ -14,9 +14,7 @@ import io.micrometer.observation.Observation;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -46,11 +44,9 @@ final class MethodRun {
 
   private final CachedMethod method;
   private final FieldReads savedReads;
-  private final @Nullable Object[] arguments;
   private final MethodEndpoint endpoint;
   private final ResultCodec resultCodec;
   private final boolean isAudit;
-  private final @Nullable HttpMessage auditedMessage;
   private final RecordedInputs inputs;
   private final Map<String, String> argumentTexts;
   private final SideEffects.Observation observation;
@@ -72,9 +68,8 @@ final class MethodRun {
       FieldReads savedReads,
       @Nullable Object[] arguments,
       CountDownLatch completion,
-      byte @Nullable [] auditedOutput) {
+      boolean isAudit) {
     this.method = method;
-    this.arguments = arguments;
     this.savedReads = savedReads;
     this.endpoint = method.endpoint;
     this.resultCodec = method.resultCodec;
@@ -82,11 +77,11 @@ final class MethodRun {
     this.argumentTexts = RecentCalls.formatArguments(method.parameterNames, arguments);
     this.observation = method.sideEffects.new Observation(inputs, arguments);
     this.completion = completion;
-    this.isAudit = auditedOutput != null;
-    this.auditedMessage = auditedOutput == null ? null : HttpMessage.CODEC.decode(auditedOutput);
+    this.isAudit = isAudit;
     run = endpoint.results.startRun(inputs.getInitialKey(), isAudit, method.node.getTimeoutNs());
-    scope = new TrackingScope(run.getContext(), true);
+    scope = new TrackingScope(run.getContext(), method.node.codePolicy, /* isCacheable= */ true);
     scope.inputs = inputs;
+    inputs.keyObjectListener = scope.getChecker()::addKeyObjects;
     HttpServletRequest original = inputs.source.request();
     request = original == null ? null : new RecordingRequest(original, inputs, scope);
   }
@@ -152,45 +147,13 @@ final class MethodRun {
       HttpMessage message = callRecorded(() -> resultCodec.encodeResult(result));
       // This comes second, since an encodable result has no lazy association.
       Object body = result instanceof ResponseEntity<?> entity ? entity.getBody() : result;
-      boolean hasParts = body != null && (scope.findContext() != null || isAudit);
-      saveMessage(
-          message != null && hasParts ? preserveIdentity(message, requireNonNull(body)) : message,
-          MissCause.LOSSY_ENCODING);
+      boolean hasSharedPart =
+          message != null
+              && body != null
+              && scope.findContext() != null
+              && scope.getChecker().hasSharedPart(body);
+      saveMessage(hasSharedPart ? null : message, MissCause.LOSSY_ENCODING);
     }
-  }
-
-  /** Returns null if a caller could tell {@code body} from its copy by a shared part. */
-  @SuppressWarnings("NullAway") // It does not infer nullable type arguments.
-  private @Nullable HttpMessage preserveIdentity(HttpMessage message, Object body) {
-    return hasSharedPart(body)
-        ? null
-        : inputs
-            .source
-            .thread()
-            .callUnobserved(
-                () ->
-                    resultCodec.addConstants(
-                        message, body, scope.fieldReads::containsPart, auditedMessage));
-  }
-
-  /**
-   * Returns whether a change of {@code result} can reach an argument or a shared field, or whether
-   * it contains a constant that a caller may compare by identity.
-   */
-  private boolean hasSharedPart(Object result) {
-    if (scope.findContext() == null) {
-      return false;
-    }
-    Set<Object> parts = ObjectGraph.findObjects(result, _ -> true);
-    if (parts.stream()
-        .filter(part -> !KeyEncoder.isJdkClass(part.getClass()))
-        .anyMatch(part -> ObjectGraph.isNamedConstant(part) || scope.fieldReads.hasValue(part))) {
-      return true;
-    }
-    parts.removeIf(part -> !ObjectGraph.isMutable(part) || !KeyEncoder.isMutable(part));
-    return !parts.isEmpty()
-        && (scope.fieldReads.containsAny(parts)
-            || !Collections.disjoint(parts, ObjectGraph.findMutableObjects(arguments, _ -> true)));
   }
 
   /** Ends the run. Returns whether the status and headers of {@code message} permit caching. */
@@ -244,7 +207,7 @@ final class MethodRun {
       }
     }
     byte[] key = inputs.computeFinalKey(scope);
-    method.checkLocalRun(scope, savedReads, key, output);
+    method.checkLocalRun(scope, savedReads);
     MissCause cause = scope.close();
     UnsavedReason reason = saveOutput(key, output, cause);
     endpoint.completeRun(inputs.getInitialKey(), completion, reason == null || isAudit);

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import dev.pulsecache.protocol.UnsavedReason;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why the starter does not cache a result.
@@ -28,10 +29,6 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       create(
           "thread_state",
           "it read tracing or logging context, or sent baggage that its request did not carry");
-  static final MissCause THREAD_KEY =
-      create(
-          "thread_state",
-          "it may have used its thread as a key of shared state; use a ThreadLocal");
   static final MissCause UNTRACKED_DATA_SOURCE =
       create("untracked_data_source", "it used a data source other than pulse.data-source");
   static final MissCause EARLY_QUERY =
@@ -55,9 +52,7 @@ record MissCause(String tag, String description, UnsavedReason reason) {
   static final MissCause JPA_SESSION =
       create("jpa_session", "the JPA session held entities before it started");
   static final MissCause MANAGED_ENTITY =
-      create(
-          "managed_entity",
-          "advice or a Java caller needs its return value, which the open JPA session manages");
+      create("managed_entity", "advice needs its return value, which the open JPA session manages");
   static final MissCause UNKNOWN_PROXY =
       create("unknown_proxy", "its bean is a proxy whose advice a hit would skip");
   static final MissCause TRACING_ID =
@@ -70,8 +65,8 @@ record MissCause(String tag, String description, UnsavedReason reason) {
   static final MissCause LOSSY_ENCODING =
       create(
           "lossy_encoding",
-          "advice or a Java caller needs its return value, whose JSON does not decode to an equal"
-              + " value, or which contains a constant or shares a mutable part with an argument or a field");
+          "advice needs its return value, whose JSON does not decode to an equal value, or which"
+              + " contains an object that existed before the run");
   static final MissCause NOT_RENDERED =
       create(
           "not_rendered",
@@ -81,32 +76,11 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "nondeterministic",
           "it called PulseCache.markUncacheable()",
           UnsavedReason.NONDETERMINISTIC);
-  static final MissCause CLOCK_OR_RANDOM =
-      new MissCause(
-          "nondeterministic",
-          "it read the wall clock or a random number, and set no expiry; measure durations with System.nanoTime()",
-          UnsavedReason.NONDETERMINISTIC);
-  static final MissCause FILE = create("file", "it read a file, and set no expiry");
-  static final MissCause NATIVE_CODE =
-      create("native_code", "it called native code, and set no expiry");
-  static final MissCause ELAPSED_TIME =
-      new MissCause(
-          "nondeterministic",
-          "it read System.nanoTime() and a shared field that may hold an earlier time, and set no expiry",
-          UnsavedReason.NONDETERMINISTIC);
-  static final MissCause UNREPEATED_OUTPUT =
-      new MissCause(
-          "nondeterministic",
-          "it read System.nanoTime(), and the previous run did not have the same output",
-          UnsavedReason.NONDETERMINISTIC);
-  static final MissCause UNOBSERVED_METHOD =
+  static final MissCause JAVA_CALLER =
       create(
-          "shared_state",
-          "it ran a method that is too long or too old for its field reads to be observed");
-  static final MissCause FRAMEWORK_STATE =
-      create(
-          "shared_state",
-          "it read a meter, run-time statistics or property sources, and set no expiry");
+          "java_caller",
+          "Java code called it, and could tell a cached copy from the original result; annotate the"
+              + " controller method that calls it");
   static final MissCause TOO_MANY_SETTINGS =
       create(
           "shared_state",
@@ -130,6 +104,10 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "it is not yet known whether the request reads what it left on its thread",
           UnsavedReason.NOT_REQUESTED);
 
+  static MissCause createAgentFailure() {
+    return create("no_agent", "the JVM is not instrumented: " + Agent.getFailure());
+  }
+
   static MissCause createFallback(String event) {
     return createError("error", "it " + event + ", so its result may be a fallback");
   }
@@ -139,27 +117,15 @@ record MissCause(String tag, String description, UnsavedReason reason) {
     return new MissCause(tag, "its status or headers prohibit it (" + tag + ")", reason);
   }
 
-  static MissCause createUncomparableState(String fieldName) {
+  static MissCause createBeanCreation(@Nullable Object beanName) {
     return create(
-        "shared_state",
-        "it read the field "
-            + fieldName
-            + ", whose content is being modified or has more than "
-            + StateSnapshot.MAX_MUTABLE_PART_COUNT
-            + " mutable parts");
-  }
-
-  static MissCause createUncomparableLibraryState(String fieldName) {
-    return create(
-        "shared_state",
-        "it read the field "
-            + fieldName
-            + ", which holds a library's object whose state cannot be compared, and set no expiry");
+        "bean_creation",
+        "It created the bean %s. Inject a shared instance, or set an expiry.".formatted(beanName));
   }
 
   /** An error, since an audit must not compare such a run. */
-  static MissCause createChangedState(SharedField field) {
-    return createError("shared_state", "the field " + field.getName() + " changed during its run");
+  static MissCause createChangedState(String state) {
+    return createError("shared_state", state + " changed during its run");
   }
 
   static MissCause createSideEffect(String state) {

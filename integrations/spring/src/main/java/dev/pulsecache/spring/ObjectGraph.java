@@ -1,7 +1,5 @@
 package dev.pulsecache.spring;
 
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.Calendar;
 import java.util.Collection;
@@ -18,19 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.springframework.util.ReflectionUtils;
 
-/** Finds the objects through which a value can be modified, or whose identity matters. */
+/** Finds the objects through which a value can be modified. */
 final class ObjectGraph {
-  private static final ClassValue<List<Field>> CONSTANT_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-          return Stream.of(type.getDeclaredFields())
-              .filter(field -> Modifier.isStatic(field.getModifiers()))
-              .filter(field -> field.getType().isAssignableFrom(type) && field.trySetAccessible())
-              .toList();
-        }
-      };
-
   private ObjectGraph() {}
 
   /**
@@ -54,13 +41,6 @@ final class ObjectGraph {
       }
     }
     return visited;
-  }
-
-  /** Returns whether a static field of the class of {@code value} holds it. */
-  @SuppressWarnings("ReferenceEquality") // Callers compare constants by identity.
-  static boolean isNamedConstant(Object value) {
-    return CONSTANT_FIELDS.get(value.getClass()).stream()
-        .anyMatch(field -> ReflectionUtils.getField(field, null) == value);
   }
 
   private static Stream<?> listReferences(Object value) {

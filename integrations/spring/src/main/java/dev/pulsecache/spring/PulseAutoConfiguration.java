@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.sidecar.api.HttpService;
 import feign.Capability;
@@ -11,8 +12,10 @@ import java.util.Objects;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.annotation.AnnotatedBeanDefinition;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
-import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
@@ -40,6 +43,7 @@ import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.http.client.reactive.ClientHttpConnector;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
 
 /** Makes the application an instance of a Pulse Cache cluster. */
@@ -167,9 +171,14 @@ public final class PulseAutoConfiguration {
       ConfigurableApplicationContext context) {
     // Precedes the application's beans: a pool's running worker would keep its original code.
     Agent.install();
-    if (AutoConfigurationPackages.has(context.getBeanFactory())) {
-      AutoConfigurationPackages.get(context.getBeanFactory())
-          .forEach(name -> ApplicationClasses.addOrganization(name + "."));
+    ConfigurableListableBeanFactory beanFactory = context.getBeanFactory();
+    for (String name : beanFactory.getBeanDefinitionNames()) {
+      if (beanFactory.getBeanDefinition(name) instanceof AnnotatedBeanDefinition definition
+          && definition.getMetadata().isAnnotated(EnableAutoConfiguration.class.getName())) {
+        ApplicationCode.addOrganization(
+            ClassUtils.resolveClassName(
+                definition.getMetadata().getClassName(), context.getClassLoader()));
+      }
     }
     return new CacheablePostProcessor(context);
   }

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
@@ -16,6 +17,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param poolSettings the session settings that its pool changes, such as {@code search_path}
  * @param cacheableHeaders the headers of calls between services that never hold a user's
  *     credentials
+ * @param trustedCalls the members and fields outside the allowlist that cannot change a result
  * @param maxConcurrentRequests the HTTP requests in progress beyond which further ones get 503, or
  *     null for as many as fill a quarter of the heap
  */
@@ -26,6 +28,7 @@ record PulseProperties(
     @Nullable String dataSource,
     @DefaultValue Set<String> poolSettings,
     @DefaultValue Set<String> cacheableHeaders,
+    @DefaultValue List<String> trustedCalls,
     @Nullable Integer maxConcurrentRequests) {
   PulseProperties {
     requireNonNull(clusterFile, "pulse.cluster-file is required unless pulse.enabled is false");

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,9 @@ final class RecordedInputs {
   /** What the initializers of thread-locals returned. Confined to the method's thread. */
   private final Map<Input, String> initializedValues = new HashMap<>();
 
+  /** Set before a run. It receives the value of each input that the run reads. */
+  Consumer<@Nullable Object> keyObjectListener = _ -> {};
+
   private boolean hasNewInput;
 
   RecordedInputs(InputList inputList, Input.Source source, String encodedArguments) {
@@ -109,6 +113,7 @@ final class RecordedInputs {
         && (isInheritable
             || !(input instanceof Input.Variable && Input.Variable.isBuffer(value)))) {
       readInputs.add(input);
+      addKeyObjects(input);
       taskValues.add(Map.entry(input, encodeInput(input)));
     }
   }
@@ -121,11 +126,22 @@ final class RecordedInputs {
   /** Records that the run is about to read or overwrite {@code input}. */
   synchronized void recordInput(@Nullable Input input) {
     if (input != null) {
-      readInputs.add(input);
+      if (readInputs.add(input)) {
+        addKeyObjects(input);
+      }
       if (!encodedValues.containsKey(input)) {
         encodedValues.put(input, encodeInput(input));
         hasNewInput = true;
       }
+    }
+  }
+
+  /** Permits the run to read the fields of the objects that the key contains for {@code input}. */
+  private void addKeyObjects(Input input) {
+    try {
+      keyObjectListener.accept(input.readValue(source));
+    } catch (RuntimeException _) {
+      // The run gets this exception too.
     }
   }
 

@@ -39,7 +39,7 @@ final class RequestValve extends ValveBase {
       String token = request.getHeader(ApplicationBridge.CONTEXT_HEADER);
       TrackingScope scope = token == null ? null : server.obtain().findScope(token);
       if (scope != null) {
-        requireNonNull(ThreadState.find()).scope = scope;
+        requireNonNull(ThreadState.find()).startScope(scope);
       }
       getNext().invoke(request, response);
     } finally {

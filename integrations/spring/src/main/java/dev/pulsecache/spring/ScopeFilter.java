@@ -34,7 +34,7 @@ record ScopeFilter(LinkServer server) implements Filter {
     var httpRequest = (HttpServletRequest) request;
     String token = httpRequest.getHeader(ApplicationBridge.CONTEXT_HEADER);
     TrackingScope readScope = token == null ? null : server.findScope(token);
-    TrackingScope scope = readScope == null ? new TrackingScope(null, false) : readScope;
+    TrackingScope scope = readScope == null ? new TrackingScope() : readScope;
     try {
       ThreadState.callInScope(
           scope,

@@ -1,27 +1,26 @@
 package dev.pulsecache.spring;
 
-import java.util.Map;
+import dev.pulsecache.determinism.ApplicationCode;
+import java.lang.reflect.Method;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.factory.FactoryBean;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
-import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
+import org.springframework.beans.factory.support.RootBeanDefinition;
+import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.core.PriorityOrdered;
 import org.springframework.core.annotation.AnnotatedElementUtils;
-import org.springframework.util.ReflectionUtils;
 
 /** Makes each bean that all requests share an owner of {@link SharedFields}. */
-final class SharedBeanPostProcessor implements DestructionAwareBeanPostProcessor, PriorityOrdered {
+final class SharedBeanPostProcessor implements BeanPostProcessor, PriorityOrdered {
   /** The default scope has an empty name. */
   private static final Set<String> SHARED_SCOPES =
       Set.of("", "singleton", "application", "refresh");
 
-  private final ConfigurableListableBeanFactory beanFactory;
+  /** A shared object keeps such a bean, as Jackson keeps a serializer that has no definition. */
+  private static final Set<String> INJECTED_SCOPES = Set.of("prototype", "unknown");
 
-  /** Spring destroys only the factory of such a product. */
-  private final Map<String, Object> productsByFactoryName = new ConcurrentHashMap<>();
+  private final ConfigurableListableBeanFactory beanFactory;
 
   SharedBeanPostProcessor(ConfigurableListableBeanFactory beanFactory) {
     this.beanFactory = beanFactory;
@@ -37,55 +36,28 @@ final class SharedBeanPostProcessor implements DestructionAwareBeanPostProcessor
     return scope == null || SHARED_SCOPES.contains(scope) ? null : scope;
   }
 
-  @Override
-  public Object postProcessBeforeInitialization(Object bean, String beanName) {
-    if (requiresDestruction(bean)
-        && (findUnsharedScope(beanFactory, beanName) == null
-            || (!beanFactory.containsBeanDefinition(beanName) && isEntityListener(bean)))) {
-      SharedFields.addBean(bean);
-    }
-    return bean;
-  }
-
-  /** Hibernate has Spring create such a listener once, without a bean definition. */
-  private static boolean isEntityListener(Object bean) {
-    return Stream.of(ReflectionUtils.getAllDeclaredMethods(bean.getClass()))
-        .anyMatch(
-            method ->
-                method.getParameterCount() == 1
-                    && AnnotatedElementUtils.isAnnotated(method, "jakarta.persistence.PostLoad"));
-  }
-
-  /** The only callback for the product of a {@link FactoryBean}. */
+  /** Follows the binding of properties, which a refresh repeats, and the creation of a product. */
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    if (!(bean instanceof FactoryBean)
-        && requiresDestruction(bean)
-        && beanFactory.containsSingleton(beanName)
-        && beanFactory.getSingleton(beanName) instanceof FactoryBean<?> factory
-        && factory.isSingleton()) {
-      productsByFactoryName.put(beanName, bean);
-      SharedFields.addBean(bean);
+    String scope = findUnsharedScope(beanFactory, beanName);
+    if (scope == null || INJECTED_SCOPES.contains(scope)) {
+      SharedFields.addOwner(bean);
+      if (ApplicationCode.contains(bean.getClass()) && hasBoundProperties(bean, beanName)) {
+        BoundCollections.addProperties(bean);
+      }
     }
     return bean;
   }
 
-  /** A later bean may make the package of {@code bean} one of the application. */
-  @Override
-  public boolean requiresDestruction(Object bean) {
-    Class<?> type = bean.getClass();
-    return bean instanceof FactoryBean
-        || KeyEncoder.isJdkClass(type)
-        || !VolatileInputs.isFrameworkClass(type.getName(), type.getProtectionDomain());
-  }
-
-  @Override
-  public void postProcessBeforeDestruction(Object bean, String beanName) {
-    SharedFields.removeBean(bean);
-    Object product = productsByFactoryName.remove(beanName);
-    if (product != null) {
-      SharedFields.removeBean(product);
-    }
+  private boolean hasBoundProperties(Object bean, String beanName) {
+    Method factory =
+        beanFactory.containsBeanDefinition(beanName)
+                && beanFactory.getMergedBeanDefinition(beanName) instanceof RootBeanDefinition root
+            ? root.getResolvedFactoryMethod()
+            : null;
+    return AnnotatedElementUtils.hasAnnotation(bean.getClass(), ConfigurationProperties.class)
+        || (factory != null
+            && AnnotatedElementUtils.hasAnnotation(factory, ConfigurationProperties.class));
   }
 
   /** Another post-processor may create the application's beans, or replace them by proxies. */

@@ -1,47 +1,70 @@
 package dev.pulsecache.spring;
 
-import static java.util.Objects.requireNonNull;
-
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
 
 /**
- * A static field, a field of a bean or of an enum constant, or one of the {@link SharedSettings},
- * that a run has read. Thread-safe.
+ * One of the {@link SharedFields}, {@link SharedSettings} or {@link BoundCollections} that a run
+ * has read. Thread-safe.
  *
- * <p>The identity of a snapshot is the field's version: once a change has been seen, the earlier
- * snapshot never becomes current again. A local hit checks that version. A caller's hit cannot, so
- * callers get only results whose fields change by assignment alone, and an assignment revokes them.
+ * <p>Once a change has been seen, the earlier {@link Version} never becomes current again. A local
+ * hit checks that version. A caller's hit cannot, so callers get only results whose fields report
+ * each assignment, and an assignment revokes them.
  */
 final class SharedField {
   private static final Set<SharedField> revokedFields = ConcurrentHashMap.newKeySet();
 
-  /** Returns the current value. */
+  /** Returns the objects that make up the current value. */
   interface Getter {
-    @Nullable Object getValue() throws IllegalAccessException;
+    List<?> getParts() throws IllegalAccessException;
+  }
+
+  /** Is compared by identity. */
+  static final class Version {
+    final List<?> parts;
+
+    private Version(List<?> parts) {
+      this.parts = parts;
+    }
+
+    private boolean matchesParts(List<?> otherParts) {
+      if (parts.size() != otherParts.size()) {
+        return false;
+      }
+      for (int index = 0; index < parts.size(); index++) {
+        if (!isSameValue(parts.get(index), otherParts.get(index))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** A getter may box or build a new object in each call. */
+    @SuppressWarnings("ReferenceEquality") // An application's equals may ignore fields.
+    private static boolean isSameValue(@Nullable Object value, @Nullable Object other) {
+      return value == other
+          || (value != null
+              && (value instanceof String || ClassUtils.isPrimitiveWrapper(value.getClass()))
+              && value.equals(other));
+    }
   }
 
   private final String name;
   private final Getter getter;
-  private final StateReader reader;
 
-  /** This field with the state inside the objects of libraries, or null if this is that view. */
-  private final @Nullable SharedField libraryView;
+  /** Whether {@link #handleAssignment} follows every change. */
+  private final boolean reportsChanges;
 
-  /** Whether {@link #handleWrite} follows every assignment. */
-  private final boolean reportsWrites;
-
-  private final boolean isFinal;
-  private final boolean isSetting;
-  private final AtomicReference<@Nullable StateSnapshot> current = new AtomicReference<>();
+  private final AtomicReference<@Nullable Version> currentVersion = new AtomicReference<>();
 
   /** The nodes whose callers may hold a result that depends on this field. */
   private final Set<EmbeddedNode> grantingNodes = ConcurrentHashMap.newKeySet();
@@ -50,52 +73,30 @@ final class SharedField {
   private final AtomicReference<@Nullable CompletableFuture<Void>> revocation =
       new AtomicReference<>();
 
-  private SharedField(
-      String name, Getter getter, boolean reportsWrites, boolean isFinal, boolean isSetting) {
+  private SharedField(String name, Getter getter, boolean reportsChanges) {
     this.name = name;
     this.getter = getter;
-    this.reportsWrites = reportsWrites;
-    this.isFinal = isFinal;
-    this.isSetting = isSetting;
-    reader = StateReader.APPLICATION;
-    libraryView = new SharedField(name, getter);
-  }
-
-  /** Creates a library view. Its field, which each run records too, handles assignments. */
-  private SharedField(String name, Getter getter) {
-    this.name = name;
-    this.getter = getter;
-    reportsWrites = true;
-    isFinal = true;
-    isSetting = false;
-    reader = StateReader.LIBRARIES;
-    libraryView = null;
+    this.reportsChanges = reportsChanges;
   }
 
   static SharedField createField(Field field, @Nullable Object owner) {
     field.trySetAccessible();
+    var ownerReference = new WeakReference<>(owner);
     // A field updater or a VarHandle may write a volatile field.
     boolean mayHaveUpdater = owner != null && Modifier.isVolatile(field.getModifiers());
     return new SharedField(
-        field.getDeclaringClass().getName() + "." + field.getName(),
-        () -> field.get(owner),
-        !mayHaveUpdater,
-        Modifier.isFinal(field.getModifiers()),
-        /* isSetting= */ false);
+        describeField(field),
+        () -> Collections.singletonList(field.get(ownerReference.get())),
+        !mayHaveUpdater);
   }
 
-  static SharedField createSetting(String name, Getter getter) {
-    return new SharedField(
-        name, getter, /* reportsWrites= */ false, /* isFinal= */ false, /* isSetting= */ true);
+  static String describeField(Field field) {
+    return "the field " + field.getDeclaringClass().getName() + "." + field.getName();
   }
 
-  static SharedField createConstant(Object value) {
-    return new SharedField(
-        value.getClass().getName(),
-        () -> value,
-        /* reportsWrites= */ true,
-        /* isFinal= */ true,
-        /* isSetting= */ false);
+  /** Returns a field whose changes only a comparison reveals. */
+  static SharedField createComparedField(String name, Getter getter) {
+    return new SharedField(name, getter, /* reportsChanges= */ false);
   }
 
   /** Forgets the assignments of a refresh, which revokes all results itself. */
@@ -110,44 +111,39 @@ final class SharedField {
     return name;
   }
 
-  boolean isSetting() {
-    return isSetting;
+  boolean reportsChanges() {
+    return reportsChanges;
   }
 
-  SharedField getLibraryView() {
-    return requireNonNull(libraryView);
-  }
-
-  /** Returns the current version, or null if the content cannot be read now. */
-  @Nullable StateSnapshot findSnapshot() {
-    StateSnapshot snapshot = current.get();
-    if (snapshot != null && isCurrent(snapshot)) {
-      return snapshot;
+  /** Returns the current version, or null if the value cannot be read now. */
+  @Nullable Version findVersion() {
+    Version version = currentVersion.get();
+    if (version != null && isCurrent(version)) {
+      return version;
     }
     try {
-      var created = new StateSnapshot(getter.getValue(), reader);
-      return current.compareAndSet(null, created) ? created : current.get();
-    } catch (IllegalAccessException | RuntimeException | LinkageError _) {
+      var created = new Version(getter.getParts());
+      return currentVersion.compareAndSet(null, created) ? created : currentVersion.get();
+    } catch (IllegalAccessException | RuntimeException _) {
       return null;
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // The identity is the version.
-  boolean isCurrent(StateSnapshot snapshot) {
+  boolean isCurrent(Version version) {
     try {
-      if (current.get() == snapshot && snapshot.matches(getter.getValue())) {
+      if (version.equals(currentVersion.get()) && version.matchesParts(getter.getParts())) {
         return true;
       }
-    } catch (IllegalAccessException | RuntimeException | LinkageError _) {
-      // Another thread is modifying the content.
+    } catch (IllegalAccessException | RuntimeException _) {
+      // Another thread is modifying the collection, or the owner has been garbage-collected.
     }
-    current.compareAndSet(snapshot, null);
+    currentVersion.compareAndSet(version, null);
     return false;
   }
 
   /** Follows an assignment, and returns once no caller serves a result of the earlier value. */
-  void handleWrite() {
-    discardSnapshot();
+  void handleAssignment() {
+    currentVersion.set(null);
     if (grantingNodes.isEmpty()) {
       return;
     }
@@ -160,11 +156,7 @@ final class SharedField {
     try {
       revokedFields.add(this);
       for (EmbeddedNode node : List.copyOf(grantingNodes)) {
-        try {
-          node.dropResults();
-        } catch (CompletionException | RejectedExecutionException _) {
-          // The node has stopped, or the leases of its callers have expired.
-        }
+        node.dropResultsInListener();
         grantingNodes.remove(node);
       }
     } finally {
@@ -172,23 +164,13 @@ final class SharedField {
     }
   }
 
-  void discardSnapshot() {
-    current.set(null);
-    if (libraryView != null) {
-      libraryView.discardSnapshot();
-    }
-  }
-
-  /** Returns whether {@link #handleWrite} follows every change, and has not yet had to revoke. */
+  /** Returns whether every change is reported, and none has yet had to revoke results. */
   boolean permitsCallers() {
-    StateSnapshot snapshot = findSnapshot();
-    return snapshot != null && !snapshot.isMutable() && reportsWrites && revocation.get() == null;
+    return reportsChanges && revocation.get() == null;
   }
 
   /** Makes the next assignment revoke the results of {@code node}. */
   void addGrantingNode(EmbeddedNode node) {
-    if (!isFinal) {
-      grantingNodes.add(node);
-    }
+    grantingNodes.add(node);
   }
 }

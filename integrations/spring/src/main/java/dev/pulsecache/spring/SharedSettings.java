@@ -1,84 +1,69 @@
 package dev.pulsecache.spring;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import jakarta.servlet.ServletContext;
+import dev.pulsecache.determinism.ApplicationCode;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.factory.config.ConfigurableBeanFactory;
-import org.springframework.beans.factory.config.EmbeddedValueResolver;
 import org.springframework.context.expression.EnvironmentAccessor;
 import org.springframework.core.env.Environment;
 import org.springframework.expression.spel.support.ReflectiveMethodExecutor;
 
 /**
- * Maps the application's reads of system properties, {@link Environment} properties and servlet
- * context attributes to {@link SharedField}s. Thread-safe.
+ * Maps the application's reads of system properties and {@link Environment} properties to {@link
+ * SharedField}s. Thread-safe.
  */
 final class SharedSettings {
   /** The {@link FieldReads} of a run or of a method keep a field reachable. */
   private static final Cache<Setting, SharedField> fields =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
-  /** {@code source} is null for a system property, and {@code name} too for all of them. */
-  private record Setting(@Nullable Object source, @Nullable String name) {
+  /** {@code environment} is null for a system property. */
+  private record Setting(@Nullable Environment environment, String name) {
     @Nullable Object readValue() {
-      if (name == null) {
-        return System.getProperties();
+      if (environment == null) {
+        return System.getProperty(name);
       }
-      return switch (source) {
-        case Environment environment when name.contains("${") ->
-            environment.resolvePlaceholders(name);
-        case Environment environment -> environment.getProperty(name, Object.class);
-        case ConfigurableBeanFactory factory -> factory.resolveEmbeddedValue(name);
-        case ServletContext context -> context.getAttribute(name);
-        case null, default -> System.getProperty(name);
-      };
+      return name.contains("${")
+          ? environment.resolvePlaceholders(name)
+          : environment.getProperty(name, Object.class);
     }
   }
 
   private SharedSettings() {}
 
   /** Must be called inside {@link Hook#SETTING_READ}. */
-  static void recordRead(TrackingScope scope, @Nullable Object source, @Nullable String name) {
-    boolean isLiteral =
-        source instanceof ConfigurableBeanFactory && (name == null || !name.contains("${"));
-    if (isLiteral || !isReadByApplication()) {
-      return;
+  static void recordRead(TrackingScope scope, @Nullable Environment environment, String name) {
+    if (isReadByApplication()) {
+      scope
+          .getChecker()
+          .trackContent(
+              fields.get(
+                  new Setting(environment, environment == null ? name : trimLiteralText(name)),
+                  setting ->
+                      SharedField.createComparedField(
+                          "the property " + setting.name,
+                          () -> Collections.singletonList(setting.readValue()))));
     }
-    scope.recordFieldRead(
-        fields.get(
-            new Setting(
-                source,
-                source == null || source instanceof ServletContext ? name : trimLiteralText(name)),
-            setting ->
-                SharedField.createSetting(
-                    requireNonNullElse(setting.name, "System.getProperties()"),
-                    setting::readValue)));
   }
 
   /** A SpEL expression is the application's code too. */
   private static boolean isReadByApplication() {
-    return CallerClassifier.findCaller(
-            type ->
-                type.getPackageName().equals("java.lang") || type == EmbeddedValueResolver.class)
+    return CallerClassifier.findCaller(type -> type.getPackageName().equals("java.lang"))
         .filter(
             type ->
-                ApplicationClasses.contains(type)
+                ApplicationCode.contains(type)
                     || type == ReflectiveMethodExecutor.class
                     || type == EnvironmentAccessor.class)
         .isPresent();
   }
 
   /** Removes the text around the placeholders of {@code name}, which may differ in each call. */
-  private static @Nullable String trimLiteralText(@Nullable String name) {
-    if (name == null || name.contains("\\")) {
-      return name; // A backslash may escape a placeholder.
-    }
+  private static String trimLiteralText(String name) {
     int startIndex = name.indexOf("${");
     int endIndex = name.lastIndexOf('}');
-    return startIndex >= 0 && endIndex > startIndex
+    // A backslash may escape a placeholder.
+    return startIndex >= 0 && endIndex > startIndex && !name.contains("\\")
         ? name.substring(startIndex, endIndex + 1)
         : name;
   }

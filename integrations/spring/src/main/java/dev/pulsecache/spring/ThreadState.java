@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -57,7 +58,8 @@ final class ThreadState {
 
   boolean ignoresEvents;
 
-  final ThreadIdentity identity = new ThreadIdentity();
+  /** Lasts from {@link #startScope} until {@link #close}. */
+  private CheckedRun.@Nullable Activation activation;
 
   private boolean isInValve;
   private final List<Connection> connections = new ArrayList<>();
@@ -91,12 +93,21 @@ final class ThreadState {
 
   static void startTask(ScopedTask task) {
     var state = new ThreadState(false, task);
-    state.scope = task.scope;
     CURRENT.set(state);
+    state.startScope(task.scope);
+  }
+
+  /** Attributes all further work of this state to {@code newScope}. */
+  void startScope(TrackingScope newScope) {
+    scope = newScope;
+    activation = newScope.enterRun();
   }
 
   /** Restores the state that the thread had before this one. */
   void close() {
+    if (activation != null) {
+      activation.close();
+    }
     CURRENT.set(previous);
     for (SideEffects.Observation observation : observations) {
       observation.close();
@@ -139,7 +150,7 @@ final class ThreadState {
         state -> {
           TrackingScope previous = state.scope;
           state.scope = taskScope;
-          try {
+          try (var _ = taskScope.enterRun()) {
             return task.call();
           } finally {
             state.scope = previous;
@@ -167,7 +178,7 @@ final class ThreadState {
       ScopedValue.CallableOp<T, X> task) throws X {
     boolean previous = ignoresEvents;
     ignoresEvents = true;
-    try {
+    try (var _ = CheckedRun.suspend()) {
       return task.call();
     } finally {
       ignoresEvents = previous;

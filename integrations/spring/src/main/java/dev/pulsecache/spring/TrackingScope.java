@@ -1,9 +1,12 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.pulsecache.determinism.CheckedRun;
+import dev.pulsecache.determinism.CodePolicy;
 import dev.pulsecache.runtime.integration.IntegrationContext;
-import dev.pulsecache.sidecar.api.HttpMessage;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,7 +38,7 @@ final class TrackingScope {
   private static final AtomicLong closedSharingScopeCount = new AtomicLong();
 
   /** The scope of work that is known to belong to no cached result. */
-  static final TrackingScope DETACHED = new TrackingScope(null, false);
+  static final TrackingScope DETACHED = new TrackingScope();
 
   static {
     DETACHED.close();
@@ -68,11 +71,12 @@ final class TrackingScope {
   final List<String> filterIds = new CopyOnWriteArrayList<>();
 
   final FieldReads fieldReads = new FieldReads();
-  volatile boolean hasReadMonotonicTime;
-  volatile boolean hasReadThreadId;
 
-  /** Set by the method that makes a forwarded request cacheable. It gets the response. */
-  volatile Consumer<HttpMessage> outputChecker = _ -> {};
+  /** Null if the scope never had a context. */
+  private final @Nullable RunChecker checker;
+
+  /** Set by the method that makes a forwarded request cacheable. It runs after the response. */
+  volatile Runnable finalCheck = () -> {};
 
   private final long initialOperationCount = unattributedOperationCount.get();
   private final long initialClosedSharingCount = closedSharingScopeCount.get();
@@ -97,7 +101,13 @@ final class TrackingScope {
   @GuardedBy("this")
   private long timerOffsetNs = Long.MAX_VALUE;
 
-  TrackingScope(@Nullable IntegrationContext context, boolean isCacheable) {
+  /** Creates the scope of work whose result is not saved. */
+  TrackingScope() {
+    checker = null;
+  }
+
+  TrackingScope(IntegrationContext context, CodePolicy policy, boolean isCacheable) {
+    checker = new RunChecker(this, policy);
     this.context = context;
     this.isCacheable = isCacheable;
     this.isInMethod = isCacheable;
@@ -187,6 +197,12 @@ final class TrackingScope {
     return cause.get() == null ? context : null;
   }
 
+  /** Returns why the code before a forwarded request's method prevents a save, or null. */
+  @Nullable MissCause findFilterCause() {
+    MissCause firstCause = cause.get();
+    return firstCause == null ? filterReads.findCause() : firstCause;
+  }
+
   /** Returns the context for calls, which also applies the cache mode, until the scope closes. */
   @Nullable IntegrationContext findCallContext() {
     return context;
@@ -196,27 +212,22 @@ final class TrackingScope {
   void markUncacheable(MissCause newCause) {
     if (context != null) {
       cause.compareAndSet(null, newCause);
+      getChecker().stopChecks();
     }
   }
 
-  void recordFieldRead(SharedField field) {
-    StateSnapshot snapshot = fieldReads.addField(field);
-    if (snapshot == null) {
-      markUncacheable(MissCause.createUncomparableState(field.getName()));
-    } else if (snapshot.isPartial()) {
-      getVolatileReads().addLibraryState(field);
-    }
+  /** The scope must have had a context. */
+  RunChecker getChecker() {
+    return requireNonNull(checker);
   }
 
-  /** Adds the state of libraries, unless an expiry accounts for it, to {@link #fieldReads}. */
-  void includeLibraryState() {
-    volatileReads.copyLibraryState(fieldReads);
-    filterReads.copyLibraryState(fieldReads);
+  /** Checks the application's code on the current thread until the result is closed. */
+  CheckedRun.Activation enterRun() {
+    return checker == null ? CheckedRun.suspend() : checker.enterRun();
   }
 
   /** Makes the enclosing method account for the inputs of a nested one that set no expiry. */
   void recordNestedReads(VolatileReads reads) {
-    reads.copyLibraryState(getVolatileReads().libraryReads);
     MissCause inputCause = reads.findCause();
     if (inputCause != null) {
       recordVolatileInput(inputCause);
@@ -225,21 +236,10 @@ final class TrackingScope {
 
   /** Prevents the save if a field that the run has read has changed since. */
   void checkFields() {
-    includeLibraryState();
     SharedField changedField = findContext() == null ? null : fieldReads.findChangedField();
     if (changedField != null) {
-      markUncacheable(MissCause.createChangedState(changedField));
-    } else if (findContext() != null && mayDependOnThread()) {
-      markUncacheable(MissCause.THREAD_KEY);
+      markUncacheable(MissCause.createChangedState(changedField.getName()));
     }
-  }
-
-  /** A key that is computed from an id cannot be recognized, so any changing state counts. */
-  private boolean mayDependOnThread() {
-    RecordedInputs ownInputs = inputs;
-    return fieldReads.hasStateOfCurrentThread()
-        || (ownInputs != null && ThreadIdentity.mayBeInput(ownInputs.source.thread(), fieldReads))
-        || (hasReadThreadId && (fieldReads.findLocalField() != null || fieldReads.hasLong()));
   }
 
   void recordThreadExchange() {
@@ -248,7 +248,7 @@ final class TrackingScope {
 
   /** Prevents the save unless the application sets an expiry, which accounts for that input. */
   void recordVolatileInput(MissCause inputCause) {
-    getVolatileReads().inputCause = inputCause;
+    getVolatileReads().addCause(inputCause);
   }
 
   private VolatileReads getVolatileReads() {
@@ -294,6 +294,9 @@ final class TrackingScope {
   @CanIgnoreReturnValue
   synchronized @Nullable MissCause close() {
     checkTimers();
+    if (Agent.getFailure() != null) {
+      markUncacheable(MissCause.createAgentFailure()); // A class may have loaded during the run.
+    }
     if (unfinishedTasks != null) {
       if (findContext() != null && !awaitTasks(unfinishedTasks)) {
         markUncacheable(MissCause.UNFINISHED_TASK);
@@ -307,10 +310,6 @@ final class TrackingScope {
     if (usesOtherThread && sharingScopeCount.get() - initialClosedSharingCount > ownCount) {
       markUncacheable(MissCause.SHARED_EXECUTOR);
     }
-    // The monotonic clock has no fixed origin, so only an earlier reading makes it a time of day.
-    if (hasReadMonotonicTime && fieldReads.hasLong()) {
-      volatileReads.inputCause = MissCause.ELAPSED_TIME;
-    }
     for (VolatileReads reads : List.of(volatileReads, filterReads)) {
       MissCause inputCause = reads.findCause();
       if (inputCause != null) {
@@ -321,6 +320,9 @@ final class TrackingScope {
       closedSharingScopeCount.incrementAndGet();
     }
     futures.forEach(FutureOwners::removeFuture);
+    if (checker != null) {
+      checker.stopChecks();
+    }
     isClosed = true;
     context = null;
     return cause.get();

@@ -1,40 +1,38 @@
 package dev.pulsecache.spring;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One method's reads of clocks, random numbers, files and the state of libraries, and its own
- * expiry. Thread-safe.
+ * One method's untracked inputs for which an expiry can account, and its own expiry. Thread-safe.
  */
 final class VolatileReads {
+  /** One message lists several causes, so that a user can declare them before one restart. */
+  private static final int MAX_CAUSE_COUNT = 8;
+
   final TrackingScope scope;
-  volatile @Nullable MissCause inputCause;
   volatile boolean hasDeclaredExpiry;
-  final FieldReads libraryReads = new FieldReads();
+  private final Set<MissCause> causes = new LinkedHashSet<>();
 
   VolatileReads(TrackingScope scope) {
     this.scope = scope;
   }
 
-  /** Records the state inside the objects of libraries that {@code field} leads to. */
-  void addLibraryState(SharedField field) {
-    if (hasDeclaredExpiry || inputCause != null) {
-      return; // Only the expiry decides whether the result is saved.
-    }
-    StateSnapshot snapshot = libraryReads.addField(field.getLibraryView());
-    if (snapshot == null || snapshot.isPartial()) {
-      inputCause = MissCause.createUncomparableLibraryState(field.getName());
+  synchronized void addCause(MissCause cause) {
+    if (causes.size() < MAX_CAUSE_COUNT) {
+      causes.add(cause);
     }
   }
 
-  void copyLibraryState(FieldReads target) {
-    if (!hasDeclaredExpiry) {
-      target.addAll(libraryReads);
+  /** Returns null if there was no such input, or if an expiry accounts for it. */
+  synchronized @Nullable MissCause findCause() {
+    if (hasDeclaredExpiry || causes.isEmpty()) {
+      return null;
     }
-  }
-
-  /** Returns null if there was no such read, or if an expiry accounts for it. */
-  @Nullable MissCause findCause() {
-    return hasDeclaredExpiry ? null : inputCause;
+    return MissCause.create(
+        causes.iterator().next().tag(),
+        causes.stream().map(MissCause::description).collect(Collectors.joining(" Also, ")));
   }
 }

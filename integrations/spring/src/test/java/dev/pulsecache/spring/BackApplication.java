@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
 import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
@@ -8,7 +9,14 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
 @Configuration(proxyBeanMethods = false)
 @EnableAutoConfiguration
 @EnableJpaRepositories(considerNestedRepositories = true)
+@EnableConfigurationProperties({
+  BoundPropertiesTest.Catalog.class,
+  BoundPropertiesTest.Regions.class
+})
 @Import({
+  BoundPropertiesTest.CatalogController.class,
+  AdviceTest.AdviceController.class,
+  AdviceTest.RuleService.class,
   TestSecurityConfiguration.class,
   PriceController.class,
   JpaController.class,
@@ -54,10 +62,10 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   FrameworkHolderTest.InheritingController.class,
   ConstantResultTest.ConstantService.class,
   NativeInputTest.NativeController.class,
-  SpringKnownIssuesTest.PrototypeRule.class,
-  SpringKnownIssuesTest.RequestRule.class,
-  SpringKnownIssuesTest.ComponentController.class,
-  SpringKnownIssuesTest.UntrackedController.class,
+  UnlistedInputTest.PrototypeRule.class,
+  UnlistedInputTest.RequestRule.class,
+  UnlistedInputTest.ComponentController.class,
+  UnlistedInputTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class
 })
 class BackApplication {}

@@ -62,7 +62,7 @@ class CallTest {
     "spring-cache, other_cache",
     "synchronized-cache, other_cache",
     "shared-future, other_thread",
-    "queue, other_thread",
+    "queue, shared_state",
     "open-breaker, error",
     "open-breaker-in-task, error"
   })

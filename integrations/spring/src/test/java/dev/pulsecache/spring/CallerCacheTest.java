@@ -5,6 +5,7 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.PulseConstant;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,8 +45,7 @@ import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 /** What a caller may cache or share of a callee's responses. */
 @ExtendWith(TestServices.Extension.class)
 class CallerCacheTest {
-  private static final Supplier<AtomicBoolean> isRevoked =
-      Unobserved.hideState(new AtomicBoolean());
+  @PulseConstant private static final AtomicBoolean isRevoked = new AtomicBoolean();
 
   static class TokenFilter extends OncePerRequestFilter {
     @Override
@@ -60,7 +59,7 @@ class CallerCacheTest {
                   request.getHeader("Market"),
                   request.getParameter("token"))
               .anyMatch(Objects::nonNull);
-      if (hasToken && isRevoked.get().get()) {
+      if (hasToken && isRevoked.get()) {
         response.getWriter().write("refused");
       } else {
         request.setAttribute("requestId", request.getHeader("X-Request-Id"));
@@ -87,7 +86,7 @@ class CallerCacheTest {
                         case "/callee/query/parameter" -> request.getParameter("key");
                         default -> null;
                       };
-                  if (key != null && isRevoked.get().get()) {
+                  if (key != null && isRevoked.get()) {
                     response.getWriter().write("refused");
                     return false;
                   }
@@ -154,7 +153,7 @@ class CallerCacheTest {
       var _ = new IllegalStateException("caught");
       PulseCache.markUncacheable();
       Thread.sleep(100);
-      return ResultController.runCount.get().incrementAndGet();
+      return ResultController.runCount.incrementAndGet();
     }
   }
 
@@ -203,7 +202,7 @@ class CallerCacheTest {
 
   @AfterEach
   void restoreTokens() {
-    isRevoked.get().set(false);
+    isRevoked.set(false);
   }
 
   @ParameterizedTest
@@ -219,7 +218,7 @@ class CallerCacheTest {
     for (int index = 0; index < 5; index++) {
       assertThat(getBody(front, path + "?token=test")).isEqualTo("account");
     }
-    isRevoked.get().set(true);
+    isRevoked.set(true);
     assertThat(getBody(front, path + "?token=test")).isEqualTo("refused");
   }
 
@@ -231,7 +230,7 @@ class CallerCacheTest {
     for (int index = 0; index < 5; index++) {
       assertThat(getBody(front, target)).isEqualTo("account");
     }
-    isRevoked.get().set(true);
+    isRevoked.set(true);
     assertThat(getBody(front, target)).isEqualTo("refused");
   }
 

@@ -1,7 +1,6 @@
 package dev.pulsecache.spring;
 
-import static dev.pulsecache.spring.Requests.getBody;
-import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +26,7 @@ import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 
-/** A shared view that creates its elements in each iteration is compared by its source. */
+/** A shared view changes with its source, even if its own class is immutable. */
 @ExtendWith(TestServices.Extension.class)
 class CollectionViewTest {
   @RestController
@@ -102,7 +101,7 @@ class CollectionViewTest {
         "columns",
         "cells"
       })
-  void hitsUntilSourceChanges(String kind) {
+  void doesNotCacheViewOfMutableSource(String kind) {
     Object view = createView(kind);
     back.getBean(ViewController.class).setView(view);
     for (int value = 1; value <= 2; value++) {
@@ -111,10 +110,8 @@ class CollectionViewTest {
       multimap.put(1, value);
       table.put(1, 1, value);
 
-      for (int index = 0; index < 3; index++) {
-        assertThat(getBody(back, "/collection-view/" + kind)).isEqualTo(view.toString());
-        assertThat(waitForHit(back, "/collection-view/" + kind)).isEqualTo(view.toString());
-      }
+      assertThat(readUncached("shared_state", back, "/collection-view/" + kind))
+          .isEqualTo(view.toString());
     }
   }
 }

@@ -1,20 +1,22 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.Requests.explainLatestCall;
+import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.pulsecache.store.StoreCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.awaitility.Awaitility;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.core.JsonParser;
@@ -22,10 +24,11 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
-/** A hit gives a Java caller the constants of the run's result, and a copy of everything else. */
+/** A Java caller may compare a result by identity, so it gets a hit only for a primitive. */
 @ExtendWith(TestServices.Extension.class)
 class ConstantResultTest {
   private static final String ACTIVE = "active";
+  private static final BigDecimal MINIMUM_FEE = new BigDecimal("1.5");
   private static final List<Plan> PLANS =
       IntStream.range(0, 300).mapToObj(id -> new Plan("plan " + id)).toList();
   private static final Map<String, Plan> plansByName =
@@ -49,18 +52,13 @@ class ConstantResultTest {
       String status, Optional<Plan> plan, Map<String, Object> labels, List<Plan> offers) {}
 
   static class ConstantService {
-    private static final Supplier<AtomicBoolean> copiesStatus =
-        Unobserved.hideState(new AtomicBoolean());
-
     @PulseCacheable
     String getStatus() {
-      runCount.incrementAndGet();
       return ACTIVE;
     }
 
     @PulseCacheable
     Plan getPlan() {
-      runCount.incrementAndGet();
       return PLANS.get(7);
     }
 
@@ -71,7 +69,6 @@ class ConstantResultTest {
 
     @PulseCacheable
     Account getAccount() {
-      runCount.incrementAndGet();
       Plan plan = PLANS.getFirst();
       return new Account(
           ACTIVE,
@@ -81,24 +78,26 @@ class ConstantResultTest {
     }
 
     @PulseCacheable
-    String getStatusOrCopy() {
+    BigDecimal getFee() {
+      return MINIMUM_FEE;
+    }
+
+    @PulseCacheable
+    Plan returnArgument(Plan plan) {
+      return plan;
+    }
+
+    @PulseCacheable
+    int countPlans() {
       runCount.incrementAndGet();
-      return copiesStatus.get().get() ? new String(ACTIVE) : ACTIVE;
+      return PLANS.size();
     }
   }
 
-  private static <T> T callUntilHit(Supplier<T> call) {
-    var result = new AtomicReference<T>();
-    Awaitility.await()
-        .atMost(StoreCluster.TIMEOUT)
-        .pollInSameThread()
-        .until(
-            () -> {
-              int initialRunCount = runCount.get();
-              result.set(call.get());
-              return runCount.get() == initialRunCount;
-            });
-    return result.get();
+  /** Returns the last of several results, once the instance is known to cache. */
+  private static <T> T callRepeatedly(Supplier<T> call) {
+    waitForHit(back, "/decimal");
+    return Stream.generate(call).limit(20).toList().getLast();
   }
 
   private static ConstantService getService() {
@@ -107,17 +106,17 @@ class ConstantResultTest {
 
   @Test
   void returnsStringConstantItself() {
-    assertThat(callUntilHit(getService()::getStatus)).isSameAs(ACTIVE);
+    assertThat(callRepeatedly(getService()::getStatus)).isSameAs(ACTIVE);
   }
 
   @Test
   void returnsConstantOfCollectionItself() {
-    assertThat(callUntilHit(getService()::getPlan)).isSameAs(PLANS.get(7));
+    assertThat(callRepeatedly(getService()::getPlan)).isSameAs(PLANS.get(7));
   }
 
   @Test
-  void copiesOnlyPartsThatAreNoConstants() {
-    Account account = callUntilHit(getService()::getAccount);
+  void returnsConstantPartsThemselves() {
+    Account account = callRepeatedly(getService()::getAccount);
 
     assertThat(account.status).isSameAs(ACTIVE);
     assertThat(account.plan).containsSame(plansByName.get("free"));
@@ -129,22 +128,33 @@ class ConstantResultTest {
 
   @Test
   void doesNotCacheConstantThatItsDeserializerCopies() {
-    callUntilHit(getService()::getStatus);
+    callRepeatedly(getService()::getStatus);
     for (int index = 0; index < 4; index++) {
       assertThat(getService().getCode()).isSameAs(CODES.getFirst());
     }
   }
 
   @Test
-  void auditComparesOnlyContent() throws Exception {
-    callUntilHit(getService()::getStatusOrCopy);
-    ConstantService.copiesStatus.get().set(true);
-    try (var _ = TestServices.enableAudit()) {
-      for (int index = 0; index < 3; index++) {
-        assertThat(getService().getStatusOrCopy()).isEqualTo(ACTIVE);
-      }
-    }
+  void returnsConstantOfJdkClassItself() throws IOException {
+    assertThat(callRepeatedly(getService()::getFee)).isSameAs(MINIMUM_FEE);
+    assertThat(explainLatestCall("getFee")).contains("Java code called it");
+  }
 
-    assertThat(callUntilHit(getService()::getStatusOrCopy)).isEqualTo(ACTIVE);
+  @Test
+  void returnsArgumentItself() {
+    callRepeatedly(() -> getService().returnArgument(new Plan("own")));
+    var plan = new Plan("own");
+
+    assertThat(getService().returnArgument(plan)).isSameAs(plan);
+  }
+
+  @Test
+  void cachesPrimitiveResult() {
+    StoreCluster.waitUntil(
+        () -> {
+          int initialRunCount = runCount.get();
+          assertThat(getService().countPlans()).isEqualTo(300);
+          return runCount.get() == initialRunCount;
+        });
   }
 }

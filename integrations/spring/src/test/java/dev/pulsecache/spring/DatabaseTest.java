@@ -193,6 +193,17 @@ class DatabaseTest {
     assertThat(waitForHit(back, "/owners/3/response")).contains("Owner 3");
   }
 
+  /** Hibernate throws and catches an exception when it binds the collection. */
+  @Test
+  void cachesQueryWithCollectionParameter() {
+    String cities = waitForHit(back, "/owner-cities?ids=1,3");
+
+    back.getBean(JpaController.class).renameCity("Narvik");
+
+    assertThat(getBody(back, "/owner-cities?ids=1,3")).isEqualTo("[\"Narvik\",\"Narvik\"]");
+    back.getBean(JpaController.class).renameCity(cities.split("\"", -1)[1]);
+  }
+
   @Test
   void cachesEachPage() {
     assertThat(waitForHit(back, "/owners?size=2&sort=id")).contains("[\"Owner 1\",\"Owner 2\"]");

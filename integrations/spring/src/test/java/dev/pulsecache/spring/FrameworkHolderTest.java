@@ -5,6 +5,7 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.PulseConstant;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityListeners;
 import jakarta.persistence.EntityManager;
@@ -103,7 +104,7 @@ class FrameworkHolderTest {
     private final List<Integer> bag;
     @Autowired private Rate rate;
     @Autowired private RateSource advisedSource;
-    @Autowired private Mono<Integer> countingSource;
+    @PulseConstant @Autowired private Mono<Integer> countingSource;
     @Autowired private EntityManager entities;
 
     HolderController(EntityManagerFactory factory) {
@@ -145,7 +146,6 @@ class FrameworkHolderTest {
       }
     }
 
-    // Each has its own method, since a change drops all results of a method.
     @PulseCacheable
     @GetMapping("/holder/serializer")
     Price readBySerializer() {
@@ -176,7 +176,7 @@ class FrameworkHolderTest {
             case "flux" -> cachedFlux.blockFirst();
             case "signal" -> signal.asMono().thenReturn(2).or(Mono.just(1)).block();
             case "sink" -> sink.asFlux().blockFirst();
-            default -> Mono.fromSupplier(() -> 1).cache().block();
+            default -> Mono.fromSupplier(() -> 1).block();
           };
       return Map.of("cents", cents);
     }
@@ -184,18 +184,19 @@ class FrameworkHolderTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"serializer", "listener", "advice", "superclass", "page", "bag"})
-  void hitsUntilStateChanges(String kind) {
+  void doesNotCacheMutableState(String kind) {
     for (int value = 1; value <= 2; value++) {
       back.getBean(HolderController.class).setValue(kind, value);
 
-      assertThat(waitForHit(back, "/holder/" + kind)).isEqualTo("{\"cents\":" + value + "}");
+      assertThat(readUncached("shared_state", back, "/holder/" + kind))
+          .isEqualTo("{\"cents\":" + value + "}");
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"mono", "flux", "sink", "signal"})
   void doesNotCacheValueOfSharedPublisher(String kind) {
-    assertThat(readUncached("other_thread", back, "/holder/" + kind)).isEqualTo("{\"cents\":1}");
+    assertThat(readUncached("shared_state", back, "/holder/" + kind)).isEqualTo("{\"cents\":1}");
   }
 
   @ParameterizedTest

@@ -15,7 +15,7 @@ import org.springframework.web.service.registry.ImportHttpServices;
 @EnableFeignClients(clients = CallController.FeignBack.class)
 @ImportHttpServices(group = "back", types = CallController.HttpBack.class)
 @Import({
-  SpringKnownIssuesTest.RuleCallerController.class,
+  UnlistedInputTest.RuleCallerController.class,
   TestSecurityConfiguration.class,
   FallbackController.class,
   CallController.class,

@@ -7,6 +7,7 @@ import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -48,6 +49,7 @@ class IndirectReadTest {
     String readProperty(@PathVariable String kind) throws ReflectiveOperationException {
       String name = "indirect." + kind;
       return switch (kind) {
+        case "direct" -> environment.getProperty(name);
         case "lazy" -> lazyEnvironment.getProperty(name);
         case "resolver" -> resolver.resolveStringValue("${" + name + "}");
         case "expression" ->
@@ -70,7 +72,7 @@ class IndirectReadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"lazy", "resolver", "expression", "reflection"})
+  @ValueSource(strings = {"direct", "lazy"})
   void hitsUntilPropertyChanges(String kind) {
     String target = "/indirect/property/" + kind;
     System.setProperty("indirect." + kind, "1");
@@ -83,7 +85,17 @@ class IndirectReadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"clock, nondeterministic", "future, error"})
+  @ValueSource(strings = {"resolver", "expression", "reflection"})
+  void doesNotCachePropertyThatUnlistedCallReads(String kind) {
+    for (String value : List.of("1", "2")) {
+      System.setProperty("indirect." + kind, value);
+      assertThat(readUncached("unlisted_call|shared_state", back, "/indirect/property/" + kind))
+          .isEqualTo(value);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"clock, unlisted_call", "future, error"})
   void doesNotCacheUntrackedInputBehindProxy(String kind, String reason) {
     assertThat(readUncached(reason, back, "/indirect/proxy/" + kind)).isEqualTo("false");
   }

@@ -8,6 +8,7 @@ import jakarta.persistence.JoinColumn;
 import jakarta.persistence.ManyToOne;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.OrderBy;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestHeader;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
@@ -78,7 +80,9 @@ class JpaController {
     public String name;
   }
 
-  interface Owners extends JpaRepository<Owner, Integer> {}
+  interface Owners extends JpaRepository<Owner, Integer> {
+    List<Owner> findByIdInOrderById(Collection<Integer> ids);
+  }
 
   private final Owners owners;
   private final EntityManager entities;
@@ -135,6 +139,12 @@ class JpaController {
   @GetMapping("/owners")
   Page<String> listOwners(Pageable pageable) {
     return owners.findAll(pageable).map(owner -> owner.name);
+  }
+
+  @PulseCacheable
+  @GetMapping("/owner-cities")
+  List<String> listCitiesOfOwners(@RequestParam List<Integer> ids) {
+    return owners.findByIdInOrderById(ids).stream().map(owner -> owner.city.name).toList();
   }
 
   @PulseCacheable

@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableTable;
+import dev.pulsecache.api.PulseConstant;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.text.NumberFormat;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
@@ -33,7 +35,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.target.HotSwappableTargetSource;
@@ -57,7 +58,7 @@ import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 import org.yaml.snakeyaml.DumperOptions;
 
-/** A shared object of a library is compared, or needs an expiry, unless its class is verified. */
+/** A shared object of a library needs an expiry or a declaration, unless it is immutable. */
 @ExtendWith(TestServices.Extension.class)
 class LibraryObjectTest {
   private static final String NAME = "library-object-test.value";
@@ -67,13 +68,15 @@ class LibraryObjectTest {
     private static final BigDecimal RATE = BigDecimal.valueOf(100);
     private static final Pattern SPACE = Pattern.compile(" ");
     private static final Splitter SPLITTER = Splitter.on(',').trimResults();
+
+    @PulseConstant
     private static final ImmutableTable<Integer, Integer, Integer> TABLE =
         ImmutableTable.<Integer, Integer, Integer>builder()
             .put(1, 1, 100)
             .put(1, 2, 0)
             .buildOrThrow();
 
-    private final NumberFormat format = NumberFormat.getInstance(Locale.UK);
+    @PulseConstant private final NumberFormat format = NumberFormat.getInstance(Locale.UK);
     private final DumperOptions options = new DumperOptions();
     private final DumperOptions nestedOptions = new DumperOptions();
     private final Calendar calendar = new GregorianCalendar(2020, Calendar.JANUARY, 1);
@@ -90,10 +93,11 @@ class LibraryObjectTest {
     private final Map<String, MessageSource> messageSources =
         Map.of(
             "bundle", configureSource(new ResourceBundleMessageSource(), -1),
-            "expiring-bundle", configureSource(new ResourceBundleMessageSource(), 3600),
-            "messages", configureSource(new ReloadableResourceBundleMessageSource(), -1),
-            "expiring-messages",
-                configureSource(new ReloadableResourceBundleMessageSource(), 3600));
+            "messages", configureSource(new ReloadableResourceBundleMessageSource(), -1));
+    private final MessageSource expiringBundle =
+        configureSource(new ResourceBundleMessageSource(), 3600);
+    private final MessageSource expiringMessages =
+        configureSource(new ReloadableResourceBundleMessageSource(), 3600);
     private final Semaphore permits = new Semaphore(1);
     private final Timer.Sample uptime = Timer.start();
     private final HotSwappableTargetSource targetSource = new HotSwappableTargetSource(List.of(0));
@@ -135,7 +139,6 @@ class LibraryObjectTest {
       return source;
     }
 
-    /** Changes only one object, since a change of any drops all results of the method. */
     void setValue(String kind, int value) {
       switch (kind) {
         case "options" -> options.setWidth(value);
@@ -195,7 +198,7 @@ class LibraryObjectTest {
             case "table" -> TABLE.get(1, 1);
             case "metered" -> {
               orders.increment();
-              uptime.stop(timer);
+              timer.record(Duration.ZERO);
               yield 100;
             }
             case "expiry" -> {
@@ -203,6 +206,8 @@ class LibraryObjectTest {
               PulseCache.expireAt(Instant.parse("2100-01-01T00:00:00Z"));
               yield cents;
             }
+            case "expiring-bundle" -> expiringBundle.getMessage("cents", null, Locale.UK);
+            case "expiring-messages" -> expiringMessages.getMessage("cents", null, Locale.UK);
             default -> messageSources.get(kind).getMessage("cents", null, Locale.UK);
           };
       return value.toString();
@@ -227,32 +232,32 @@ class LibraryObjectTest {
         "properties",
         "nested"
       })
-  void hitsUntilStateChanges(String kind) {
+  void doesNotCacheMutableObject(String kind) {
     String path = "/library/object/" + kind;
     for (int value = 1; value <= 2; value++) {
       back.getBean(ObjectController.class).setValue(kind, value);
 
-      for (int index = 0; index < 3; index++) {
-        assertThat(getBody(front, "/relay?path=" + path)).isEqualTo("" + value);
-        assertThat(waitForHit(back, path)).isEqualTo("" + value);
-      }
+      assertThat(readUncached("shared_state|unlisted_call", back, path)).isEqualTo("" + value);
+      assertThat(getBody(front, "/relay?path=" + path)).isEqualTo("" + value);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "buffer, shared_state",
-    "text, shared_state",
-    "binder, shared_state",
-    "count, shared_state",
-    "count-reference, shared_state",
-    "permits, shared_state",
-    "uptime, nondeterministic",
-    "expiring-messages, nondeterministic",
-    "expiring-bundle, file"
-  })
-  void doesNotCacheStateThatCannotBeCompared(String kind, String reason) {
-    assertThat(readUncached(reason, back, "/library/object/" + kind)).isNotEmpty();
+  @ValueSource(
+      strings = {
+        "buffer",
+        "text",
+        "binder",
+        "count",
+        "count-reference",
+        "permits",
+        "uptime",
+        "expiring-messages",
+        "expiring-bundle"
+      })
+  void doesNotCacheUntrackedState(String kind) {
+    assertThat(readUncached("shared_state|unlisted_call", back, "/library/object/" + kind))
+        .isNotEmpty();
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.AtomicDouble;
+import dev.pulsecache.api.PulseConstant;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.MeterRegistry;
 import jakarta.servlet.ServletContext;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.annotation.Autowired;
@@ -90,6 +92,7 @@ class LibraryStateTest {
 
   @RestController
   static class LibraryController {
+    @PulseConstant
     private static final ImmutableListMultimap<String, Integer> CONSTANTS =
         ImmutableListMultimap.of(NAME, 100);
 
@@ -145,7 +148,7 @@ class LibraryStateTest {
     @GetMapping("/library/state/{kind}")
     Object readLibraryValue(@PathVariable String kind) {
       return switch (kind) {
-        case "system-property" -> Integer.getInteger(NAME);
+        case "system-property" -> System.getProperty(NAME);
         case "environment" -> environment.getProperty("value");
         case "servlet-context" -> servletContext.getAttribute(NAME);
         case "multimap" -> multimap.asMap();
@@ -207,7 +210,6 @@ class LibraryStateTest {
             GregorianCalendar.from(Instant.ofEpochMilli(100).atZone(ZoneOffset.UTC))
                 .getTimeInMillis();
         case "timer" -> meters.timer(NAME).record(() -> 100);
-        case "stopwatch" -> measureDurations().size();
         default -> CONSTANTS.get(NAME).getFirst();
       };
     }
@@ -219,23 +221,29 @@ class LibraryStateTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "servlet-context, shared_state|unlisted_call",
+    "multimap, shared_state",
+    "all-properties, unlisted_call",
+    "lazy-entry, shared_state",
+    "table, shared_state",
+    "tree, shared_state",
+    "defaults, shared_state",
+    "entry, shared_state",
+    "provider, shared_state|unlisted_call"
+  })
+  void doesNotCacheMutableState(String kind, String reason) {
+    String path = "/library/state/" + kind;
+    for (int value = 1; value <= 2; value++) {
+      back.getBean(LibraryController.class).setValues(value);
+      assertThat(readUncached(reason, back, path)).contains("" + value);
+      assertThat(getBody(front, "/relay?path=" + path)).contains("" + value);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
-      strings = {
-        "system-property",
-        "environment",
-        "servlet-context",
-        "multimap",
-        "all-properties",
-        "placeholder",
-        "lazy-entry",
-        "table",
-        "tree",
-        "defaults",
-        "entry",
-        "prototype",
-        "provider",
-        "public-field"
-      })
+      strings = {"system-property", "environment", "placeholder", "prototype", "public-field"})
   void hitsUntilStateChanges(String kind) {
     String path = "/library/state/" + kind;
     for (int value = 1; value <= 2; value++) {
@@ -251,7 +259,8 @@ class LibraryStateTest {
   @ParameterizedTest
   @ValueSource(strings = {"wall", "monotonic", "uptime", "durations"})
   void doesNotCacheTime(String kind) {
-    assertThat(readUncached("nondeterministic", back, "/library/clock/" + kind)).isNotEmpty();
+    assertThat(readUncached("unlisted_call|shared_state", back, "/library/clock/" + kind))
+        .isNotEmpty();
   }
 
   @Test
@@ -269,7 +278,6 @@ class LibraryStateTest {
         "builder",
         "json-log",
         "timer",
-        "stopwatch",
         "immutable"
       })
   void cachesSafeResultAtCaller(String kind) {

@@ -8,56 +8,55 @@ import static dev.pulsecache.spring.TestServices.front;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.PulseConstant;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 
-/** The audit must find results that depend on a field that the starter cannot observe. */
+/** The audit must find results that depend on a field that is falsely declared constant. */
 @ExtendWith(TestServices.Extension.class)
 class MutableFieldTest {
   /** A failed audit ends the caching of a method, so each test has its own. */
   @RestController
   static class FieldController {
-    private final Supplier<Map<Integer, String>> pricesById =
-        Unobserved.hideState(new ConcurrentHashMap<>());
+    @PulseConstant private final Map<Integer, String> pricesById = new ConcurrentHashMap<>();
     private final PriceController prices;
-    private final Supplier<AtomicBoolean> isAvailable = Unobserved.hideState(new AtomicBoolean());
+    @PulseConstant private final AtomicBoolean isAvailable = new AtomicBoolean();
 
     FieldController(PriceController prices) {
       this.prices = prices;
     }
 
     void setAvailable(boolean isAvailable) {
-      this.isAvailable.get().set(isAvailable);
+      this.isAvailable.set(isAvailable);
     }
 
     void clearMap() {
-      pricesById.get().clear();
+      pricesById.clear();
     }
 
     @PulseCacheable
     @GetMapping("/field/map")
     String readThroughMap() {
-      return pricesById.get().computeIfAbsent(1, _ -> prices.getPrice());
+      return pricesById.computeIfAbsent(1, _ -> prices.getPrice());
     }
 
     @PulseCacheable
     @GetMapping("/field/tracked")
     String readTrackedIfAvailable() {
-      return isAvailable.get().get() ? prices.getPrice() : "fallback";
+      return isAvailable.get() ? prices.getPrice() : "fallback";
     }
 
     @PulseCacheable
     @GetMapping("/field/untracked")
     String readUntrackedIfAvailable() throws SQLException {
-      return isAvailable.get().get() ? prices.getPrice("own-connection") : "fallback";
+      return isAvailable.get() ? prices.getPrice("own-connection") : "fallback";
     }
 
     @PulseCacheable(cacheAtCallers = true)

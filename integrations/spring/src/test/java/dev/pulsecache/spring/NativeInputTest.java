@@ -62,19 +62,23 @@ class NativeInputTest {
         case "call" -> "" + System.nanoTime();
         case "reference" -> "" + clock.getAsLong();
         case "uptime" -> System.nanoTime() - startNs < 3_600_000_000_000L ? "cold" : "warm";
-        default -> {
-          long runStartNs = System.nanoTime();
-          LoggerFactory.getLogger(getClass()).debug("{} ns", System.nanoTime() - runStartNs);
-          yield "timed";
-        }
+        default -> logDuration();
       };
+    }
+
+    /** {@link TestServices} declares this method in {@code pulse.trusted-calls}. */
+    private String logDuration() {
+      long runStartNs = System.nanoTime();
+      LoggerFactory.getLogger(getClass()).debug("{} ns", System.nanoTime() - runStartNs);
+      return "timed";
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"foreign", "jni"})
   void doesNotCacheResultOfNativeCode(String kind) {
-    assertThat(readUncached("native_code", back, "/native/" + kind)).isNotEmpty();
+    assertThat(readUncached("unchecked_code|unlisted_call|shared_state", back, "/native/" + kind))
+        .isNotEmpty();
   }
 
   @ParameterizedTest
@@ -82,8 +86,8 @@ class NativeInputTest {
   void doesNotCacheMonotonicTime(String kind) {
     String path = "/monotonic/" + kind;
 
-    assertThat(readUncached("nondeterministic", back, path)).isNotEmpty();
-    assertThat(readUncached("nondeterministic", front, "/relay?path=" + path)).isNotEmpty();
+    assertThat(readUncached("unlisted_call", back, path)).isNotEmpty();
+    assertThat(readUncached("untracked_input", front, "/relay?path=" + path)).isNotEmpty();
   }
 
   @Test

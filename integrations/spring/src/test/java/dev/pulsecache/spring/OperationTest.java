@@ -4,6 +4,7 @@ import static dev.pulsecache.spring.Requests.authenticateAs;
 import static dev.pulsecache.spring.Requests.getBody;
 import static dev.pulsecache.spring.Requests.getCacheStatus;
 import static dev.pulsecache.spring.Requests.isHit;
+import static dev.pulsecache.spring.Requests.postToAdmin;
 import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
@@ -15,7 +16,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
@@ -241,13 +241,5 @@ class OperationTest {
 
   private static void setMode(String target, CacheMode mode) throws IOException {
     postToAdmin(CacheRoutes.MODES_PATH, new CacheRoutes.ModeChange(target, mode), Object.class);
-  }
-
-  private static <T> T postToAdmin(String path, Object request, Class<T> type) throws IOException {
-    try (var admin = new AdminClient(cluster.getConfig(), StoreCluster.TIMEOUT)) {
-      return admin
-          .postJson(cluster.getConfig().getProcess("back-0").adminAddress(), path, request, type)
-          .join();
-    }
   }
 }

@@ -8,6 +8,7 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.PulseConstant;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.validation.Constraint;
 import jakarta.validation.ConstraintValidator;
@@ -82,7 +83,7 @@ class ProxyTest {
   }
 
   public static class AcceptedValidator implements ConstraintValidator<Accepted, String> {
-    static final AtomicBoolean isAccepting = new AtomicBoolean(true);
+    @PulseConstant static final AtomicBoolean isAccepting = new AtomicBoolean(true);
 
     @Override
     public boolean isValid(String value, ConstraintValidatorContext context) {

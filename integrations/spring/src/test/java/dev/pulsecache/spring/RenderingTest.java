@@ -21,6 +21,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.core.MethodParameter;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ResponseEntity;
@@ -44,6 +45,8 @@ import org.springframework.web.servlet.mvc.method.annotation.RequestResponseBody
 class RenderingTest {
   @RestController
   static class RenderingController implements WebMvcConfigurer {
+    @Autowired private ResultController results;
+
     @Override
     public void addInterceptors(InterceptorRegistry registry) {
       registry
@@ -85,15 +88,13 @@ class RenderingTest {
     @PulseCacheable
     @GetMapping("/rendering/counter")
     int getCounter() {
-      return ResultController.runCount.get().incrementAndGet();
+      return ResultController.runCount.incrementAndGet();
     }
 
     @PulseCacheable
     @GetMapping("/rendering/nested")
     int getNestedCounter() {
-      return back.getBean(ResultController.class)
-          .createResponse(200, "Cache-Control", "max-age=1")
-          .getBody();
+      return results.createResponse(200, "Cache-Control", "max-age=1").getBody();
     }
 
     @PulseCacheable

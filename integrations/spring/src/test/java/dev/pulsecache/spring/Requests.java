@@ -3,7 +3,12 @@ package dev.pulsecache.spring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.store.StoreCluster;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
@@ -53,17 +58,31 @@ final class Requests {
         .pollInterval(Duration.ofMillis(10))
         .until(
             () -> sendGet(service, target, headers),
-            response -> getCacheStatus(response).endsWith(cacheStatus));
+            response -> getCacheStatus(response).matches(".*" + cacheStatus));
   }
 
-  /** Returns the body of a response that is repeatedly not cached for {@code reason}. */
+  /** Returns the body of a response that is repeatedly not cached for {@code reasonPattern}. */
   static String readUncached(
-      String reason, ApplicationContext service, String target, String... headers) {
-    ResponseEntity<String> response = waitForStatus("detail=" + reason, service, target, headers);
+      String reasonPattern, ApplicationContext service, String target, String... headers) {
+    ResponseEntity<String> response =
+        waitForStatus("detail=(" + reasonPattern + ")", service, target, headers);
     for (int index = 0; index < 3; index++) {
       assertThat(getCacheStatus(sendGet(service, target, headers))).contains("detail=");
     }
     return response.getBody();
+  }
+
+  /** Returns what {@code pulse explain} says about the latest call of a method of {@code back}. */
+  static String explainLatestCall(String methodName) throws IOException {
+    var request = new CacheRoutes.ExplainRequest("back." + methodName, null, "");
+    return postToAdmin(CacheRoutes.EXPLAIN_PATH, request, CallExplanation.class).state();
+  }
+
+  static <T> T postToAdmin(String path, Object request, Class<T> type) throws IOException {
+    ClusterConfig config = TestServices.cluster.getConfig();
+    try (var admin = new AdminClient(config, StoreCluster.TIMEOUT)) {
+      return admin.postJson(config.getProcess("back-0").adminAddress(), path, request, type).join();
+    }
   }
 
   static String getCacheStatus(ResponseEntity<?> response) {

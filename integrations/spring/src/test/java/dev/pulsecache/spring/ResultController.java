@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.api.PulseConstant;
 import jakarta.validation.constraints.Max;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.springframework.core.MethodParameter;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.MediaType;
@@ -37,7 +37,7 @@ import reactor.core.publisher.Mono;
 @Validated
 @RestController
 class ResultController {
-  static final Supplier<AtomicInteger> runCount = Unobserved.hideState(new AtomicInteger());
+  @PulseConstant static final AtomicInteger runCount = new AtomicInteger();
 
   record Echo(List<Integer> ids, OffsetDateTime time) {}
 
@@ -79,21 +79,21 @@ class ResultController {
   @GetMapping("/response")
   ResponseEntity<Integer> createResponse(
       @RequestParam @Max(599) int status, @RequestParam String name, @RequestParam String value) {
-    return ResponseEntity.status(status).header(name, value).body(runCount.get().incrementAndGet());
+    return ResponseEntity.status(status).header(name, value).body(runCount.incrementAndGet());
   }
 
   /** A failed audit is shared with other instances, so no other test may use this method. */
   @PulseCacheable
   @GetMapping("/shadow-runs")
   int countShadowRuns() {
-    return runCount.get().incrementAndGet();
+    return runCount.incrementAndGet();
   }
 
   @PulseCacheable
   @GetMapping("/slow")
   int runSlowly() throws InterruptedException {
     Thread.sleep(200);
-    return runCount.get().incrementAndGet();
+    return runCount.incrementAndGet();
   }
 
   @PulseCacheable
@@ -124,7 +124,7 @@ class ResultController {
 
   @GetMapping("/unannotated")
   String getRunCount() {
-    return "run " + runCount.get().incrementAndGet();
+    return "run " + runCount.incrementAndGet();
   }
 
   @PulseCacheable
@@ -165,7 +165,7 @@ class ResultController {
         Class<? extends HttpMessageConverter<?>> writer,
         ServerHttpRequest request,
         ServerHttpResponse response) {
-      return List.of(body, runCount.get().incrementAndGet());
+      return List.of(body, runCount.incrementAndGet());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.Requests.explainLatestCall;
 import static dev.pulsecache.spring.Requests.getBody;
 import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.waitForHit;
@@ -7,6 +8,7 @@ import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,13 +24,14 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 
-/** A result hits while the fields that it read keep their content, and no longer. */
+/** A result hits until a field that it read is assigned. Mutable content prevents hits. */
 @ExtendWith(TestServices.Extension.class)
 class SharedStateTest {
   enum Feature {
@@ -55,7 +58,7 @@ class SharedStateTest {
   static class SharedStateController extends Defaults {
     private static final Map<String, Integer> STATIC_MAP = new ConcurrentHashMap<>();
     private static final Map<String, Integer> CONSTANT_MAP = Map.of("key", 7);
-    private static final List<Integer> LARGE_LIST = Collections.nCopies(30_000, 7);
+    private static final List<Integer> LARGE_LIST = List.copyOf(Collections.nCopies(30_000, 7));
 
     private final AtomicInteger atomic = new AtomicInteger();
     private final AtomicInteger ticket = new AtomicInteger();
@@ -190,22 +193,8 @@ class SharedStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "volatile",
-        "plain",
-        "wide",
-        "inherited-static",
-        "enum",
-        "atomic",
-        "reference",
-        "static-map",
-        "nested-map",
-        "array",
-        "holder",
-        "lambda"
-      })
-  void hitsUntilStateChanges(String kind) {
+  @ValueSource(strings = {"volatile", "plain", "wide", "inherited-static", "enum"})
+  void hitsUntilFieldIsAssigned(String kind) {
     for (int value = 1; value <= 2; value++) {
       setValue(kind, value);
 
@@ -217,8 +206,31 @@ class SharedStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"local/ticket", "local/large", "undone"})
-  void doesNotCacheStateThatCannotBeCompared(String path) {
+  @CsvSource({
+    "atomic, SharedStateController.atomic",
+    "reference, SharedStateController.reference",
+    "static-map, SharedStateController.STATIC_MAP",
+    "nested-map, SharedStateController.nestedMap",
+    "array, SharedStateController.array",
+    "holder, Holder.value",
+    "lambda, Holder.value"
+  })
+  void namesFieldWithMutableContent(String kind, String fieldName) throws IOException {
+    for (int value = 1; value <= 2; value++) {
+      setValue(kind, value);
+      assertThat(readUncached("shared_state", back, "/shared/local/" + kind)).isEqualTo("" + value);
+    }
+    assertThat(explainLatestCall("readValue")).contains(fieldName, "@PulseConstant");
+  }
+
+  @Test
+  void cachesLargeConstant() {
+    assertThat(waitForHit(back, "/shared/local/large")).isEqualTo("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"local/ticket", "undone"})
+  void doesNotCacheRunThatChangesAtomic(String path) {
     assertThat(readUncached("shared_state", back, "/shared/" + path)).isNotEmpty();
   }
 
@@ -234,14 +246,14 @@ class SharedStateTest {
   }
 
   @Test
-  void cachesResultOfMutableMapOnlyAtCallee() {
+  void doesNotCacheResultOfMutableMapAtCaller() {
     for (int value = 1; value <= 3; value++) {
       setValue("static-map", value);
       for (int index = 0; index < 4; index++) {
         assertThat(getBody(front, "/relay?path=/shared/static-map")).isEqualTo("" + value);
       }
     }
-    assertThat(waitForHit(back, "/shared/static-map")).isEqualTo("3");
+    assertThat(readUncached("shared_state", back, "/shared/static-map")).isEqualTo("3");
   }
 
   @Test

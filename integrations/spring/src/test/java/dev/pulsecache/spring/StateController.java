@@ -148,6 +148,9 @@ class StateController {
         Class<? extends HttpMessageConverter<?>> writer,
         ServerHttpRequest request,
         ServerHttpResponse response) {
+      if (body instanceof Integer) {
+        return body; // Creating the request-scoped bean would keep a discount from callers.
+      }
       String total =
           "%s %s %s %s %s %s"
               .formatted(

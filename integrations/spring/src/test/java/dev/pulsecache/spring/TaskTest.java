@@ -9,6 +9,7 @@ import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pulsecache.api.PulseConstant;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -21,7 +22,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kotlin.coroutines.EmptyCoroutineContext;
 import kotlinx.coroutines.BuildersKt;
@@ -62,19 +62,20 @@ class TaskTest {
 
   @RestController
   static class TaskController {
-    private final Supplier<Executor> pairingExecutor = Unobserved.hideState(new PairingExecutor());
+    @PulseConstant private final Executor pairingExecutor = new PairingExecutor();
     private final Map<Integer, String> cacheView =
         Caffeine.newBuilder().maximumSize(1).<Integer, String>build().asMap();
     private final PriceController prices;
-    private final Supplier<AtomicReference<CompletableFuture<String>>> sharedFuture =
-        Unobserved.hideState(new AtomicReference<>());
+
+    @PulseConstant
+    private final AtomicReference<CompletableFuture<String>> sharedFuture = new AtomicReference<>();
 
     TaskController(PriceController prices) {
       this.prices = prices;
     }
 
     void setPrice(String cents) {
-      sharedFuture.get().set(CompletableFuture.completedFuture(cents));
+      sharedFuture.set(CompletableFuture.completedFuture(cents));
       cacheView.put(1, cents);
     }
 
@@ -83,17 +84,15 @@ class TaskTest {
     String readOnPairingExecutor(@PathVariable String handoff, @PathVariable int id) {
       CompletableFuture.runAsync(() -> {}).join();
       if (handoff.equals("future")) {
-        return CompletableFuture.supplyAsync(prices::getPrice, pairingExecutor.get()).join();
+        return CompletableFuture.supplyAsync(prices::getPrice, pairingExecutor).join();
       }
       var price = new AtomicReference<String>();
       var completion = new Semaphore(0);
-      pairingExecutor
-          .get()
-          .execute(
-              () -> {
-                price.set(prices.getPrice());
-                completion.release();
-              });
+      pairingExecutor.execute(
+          () -> {
+            price.set(prices.getPrice());
+            completion.release();
+          });
       completion.acquireUninterruptibly();
       return price.get();
     }
@@ -104,8 +103,8 @@ class TaskTest {
       CompletableFuture<String> own = CompletableFuture.supplyAsync(() -> "");
       return own.join()
           + switch (kind) {
-            case "joined" -> sharedFuture.get().get().join();
-            case "combined" -> own.thenCombine(sharedFuture.get().get(), String::concat).join();
+            case "joined" -> sharedFuture.get().join();
+            case "combined" -> own.thenCombine(sharedFuture.get(), String::concat).join();
             default -> cacheView.get(1);
           };
     }

@@ -25,6 +25,25 @@ import org.springframework.util.FileSystemUtils;
  * Only {@code back} has a database.
  */
 final class TestServices implements AutoCloseable {
+  private static final List<String> TRUSTED_CALLS =
+      List.of(
+          "brave.**",
+          "java.lang.Thread.sleep",
+          "java.net.IDN.toASCII",
+          "org.apache.catalina.Valve.invoke",
+          "org.apache.catalina.valves.ValveBase.getNext",
+          "org.apache.commons.lang3.builder.ToStringBuilder.reflectionToString",
+          "org.jooq.**",
+          "org.springframework.boot.json.**",
+          CallController.class.getName() + ".callUrl",
+          ContextController.class.getName() + ".getTenantByReflection",
+          FrameworkHolderTest.HolderController.class.getName() + ".createCountingSource",
+          NativeInputTest.NativeController.class.getName() + ".logDuration",
+          ObservedRequestTest.CarrierController.class.getName() + ".*",
+          TaskTest.TaskController.class.getName() + ".readInCoroutine",
+          TaskTest.class.getName() + ".PairingExecutor.*",
+          UnlistedInputTest.ComponentController.class.getName() + ".createMapper");
+
   static PostgresServer server;
   static StoreCluster cluster;
   static ConfigurableApplicationContext front;
@@ -93,6 +112,10 @@ final class TestServices implements AutoCloseable {
             extraSettings,
             "--pulse.instance-id=back-0",
             "--pulse.cacheable-headers=Market",
+            "--test.catalog.names=a,b",
+            "--test.catalog.limits.books=1",
+            "--test.catalog.shelves[0].label=first",
+            "--test.regions.codes=eu,us",
             "--pulse.data-source=dataSource",
             "--spring.datasource.url=" + url,
             "--spring.datasource.username=application",
@@ -131,6 +154,7 @@ final class TestServices implements AutoCloseable {
   private static ConfigurableApplicationContext startService(
       Class<?> type, String[] extraSettings, String... settings) {
     String[] commonSettings = {
+      "--pulse.trusted-calls=" + String.join(",", TRUSTED_CALLS),
       "--server.port=0",
       "--server.address=127.0.0.1",
       "--spring.main.banner-mode=off",

@@ -4,8 +4,8 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,11 +23,13 @@ import org.springframework.web.bind.annotation.RestController;
 class ThreadKeyTest {
   @RestController
   static class ThreadKeyController {
+    private static final Instant EXPIRY_TIME = Instant.parse("2100-01-01T00:00:00Z");
+
     private final Map<Object, String> tenantsByThread = new ConcurrentHashMap<>();
 
     private static Object getThreadKey(String kind) {
-      Supplier<Thread> unobservedGetter = Thread::currentThread;
-      Thread thread = kind.equals("unobserved") ? unobservedGetter.get() : Thread.currentThread();
+      Supplier<Thread> getter = Thread::currentThread;
+      Thread thread = kind.equals("reference") ? getter.get() : Thread.currentThread();
       return switch (kind) {
         case "id" -> thread.threadId();
         case "derived-id" -> "thread-" + thread.threadId();
@@ -43,35 +45,35 @@ class ThreadKeyTest {
       return tenantsByThread::clear;
     }
 
+    /** A Java call may hit only with a primitive result. The expiry must not excuse the thread. */
     @PulseCacheable
     @GetMapping("/thread-key/{kind}")
-    String getTenant(@PathVariable String kind) {
-      return tenantsByThread.getOrDefault(getThreadKey(kind), "none");
+    char getTenant(@PathVariable String kind) {
+      PulseCache.expireAt(EXPIRY_TIME);
+      return tenantsByThread.getOrDefault(getThreadKey(kind), "-").charAt(0);
     }
 
     @PulseCacheable
-    String getThreadName() {
-      return Thread.currentThread().getName().toUpperCase(Locale.ROOT);
+    char getThreadInitial() {
+      PulseCache.expireAt(EXPIRY_TIME);
+      return Thread.currentThread().getName().charAt(0);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"thread", "id", "derived-id", "name", "derived-name", "hash-code"})
+  @ValueSource(
+      strings = {"thread", "id", "derived-id", "name", "derived-name", "hash-code", "reference"})
   void separatesThreads(String kind) throws Exception {
-    assertSeparateThreads(kind);
-  }
-
-  static void assertSeparateThreads(String kind) throws Exception {
     ThreadKeyController controller = back.getBean(ThreadKeyController.class);
     waitForHit(back, "/decimal");
     try (var _ = controller.bindTenant(kind, "a")) {
       for (int index = 0; index < 4; index++) {
-        assertThat(controller.getTenant(kind)).isEqualTo("a");
+        assertThat(controller.getTenant(kind)).isEqualTo('a');
         assertThat(
                 CompletableFuture.supplyAsync(
                         () -> controller.getTenant(kind), Thread::startVirtualThread)
                     .join())
-            .isEqualTo("none");
+            .isEqualTo('-');
       }
     }
   }
@@ -84,16 +86,11 @@ class ThreadKeyTest {
       Supplier<String> task =
           () -> {
             Thread.currentThread().setName(tenant);
-            return controller.getThreadName();
+            return String.valueOf(controller.getThreadInitial());
           };
 
       assertThat(CompletableFuture.supplyAsync(task, Thread::startVirtualThread).join())
-          .isEqualToIgnoringCase(tenant);
+          .isEqualTo(tenant);
     }
-  }
-
-  @Test
-  void cachesForThreadsThatAreInNoSharedState() {
-    assertThat(waitForHit(back, "/thread-key/name")).isEqualTo("none");
   }
 }

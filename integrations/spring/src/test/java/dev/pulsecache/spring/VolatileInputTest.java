@@ -31,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.core.io.FileSystemResource;
 import org.springframework.core.io.UrlResource;
 import org.springframework.core.io.support.PathMatchingResourcePatternResolver;
@@ -66,6 +68,7 @@ class VolatileInputTest {
                         .build()))
             .getTokenValue();
 
+    @Lazy @Autowired private VolatileController self;
     private final LongSupplier clock = System::currentTimeMillis;
     private final RandomGenerator generator = RandomGenerator.getDefault();
 
@@ -79,7 +82,7 @@ class VolatileInputTest {
     @PulseCacheable
     @GetMapping("/volatile/nested-clock")
     String readNestedClock() {
-      return back.getBean(VolatileController.class).readWithLifetime(true).getBody();
+      return self.readWithLifetime(true).getBody();
     }
 
     @PulseCacheable(cacheAtCallers = true)
@@ -119,9 +122,7 @@ class VolatileInputTest {
             case "url" -> new UrlResource("file:pom.xml").getContentAsByteArray().length;
             case "expression" ->
                 new SpelExpressionParser().parseExpression("T(java.time.Instant).now()").getValue();
-            case "beside-nested-lifetime" ->
-                Instant.now()
-                    + back.getBean(VolatileController.class).readWithLifetime(false).getBody();
+            case "beside-nested-lifetime" -> Instant.now() + self.readWithLifetime(false).getBody();
             default -> Files.readString(Path.of("pom.xml")).length();
           };
       return input.toString();
@@ -166,7 +167,7 @@ class VolatileInputTest {
     assertThat(waitForHit(front, "/relay?path=" + target + "/true")).isNotEmpty();
     for (int index = 0; index < 3; index++) {
       assertThat(getCacheStatus(sendGet(back, target + "/false")))
-          .matches(".*detail=(nondeterministic|file)");
+          .matches(".*detail=(unlisted_call|shared_state)");
       assertThat(isHit(sendGet(front, "/relay?path=" + target + "/false"))).isFalse();
     }
   }

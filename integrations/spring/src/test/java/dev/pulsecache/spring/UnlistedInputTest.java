@@ -1,8 +1,8 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.Requests.explainLatestCall;
 import static dev.pulsecache.spring.Requests.getBody;
-import static dev.pulsecache.spring.Requests.isHit;
-import static dev.pulsecache.spring.Requests.sendGet;
+import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
@@ -11,17 +11,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.math.BigDecimal;
+import java.net.IDN;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.TimeZone;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Value;
@@ -30,8 +34,8 @@ import org.springframework.beans.factory.config.EmbeddedValueResolver;
 import org.springframework.context.annotation.Scope;
 import org.springframework.core.io.ClassPathResource;
 import org.springframework.expression.spel.standard.SpelExpressionParser;
-import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.context.annotation.RequestScope;
@@ -42,13 +46,13 @@ import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 
+/** An input outside the closed set is a miss that names the member and its declaration. */
 @ExtendWith(TestServices.Extension.class)
-class SpringKnownIssuesTest {
+class UnlistedInputTest {
   @RestController
   static class UntrackedController {
     private static final Logger logger = Logger.getLogger(UntrackedController.class.getName());
 
-    private static final BigDecimal MINIMUM_FEE = new BigDecimal("1.5");
     private static final AtomicInteger rate = new AtomicInteger();
 
     private final Mono<Integer> currentRate = Mono.fromSupplier(rate::get);
@@ -61,11 +65,6 @@ class SpringKnownIssuesTest {
     }
 
     @PulseCacheable
-    BigDecimal getFee() {
-      return MINIMUM_FEE;
-    }
-
-    @PulseCacheable
     @GetMapping("/untracked/configuration")
     boolean readLogLevel() {
       return logger.isLoggable(Level.FINEST);
@@ -74,7 +73,7 @@ class SpringKnownIssuesTest {
     @PulseCacheable
     @GetMapping("/untracked/static-state")
     String readStaticState() {
-      return String.valueOf(Security.getProperty("known-issues-test"));
+      return String.valueOf(Security.getProperty("unlisted-input-test"));
     }
 
     @PulseCacheable
@@ -86,7 +85,27 @@ class SpringKnownIssuesTest {
     @PulseCacheable
     @GetMapping("/untracked/resource")
     String readResource() throws IOException {
-      return new ClassPathResource("known-issue.txt").getContentAsString(UTF_8);
+      return new ClassPathResource("unlisted-input.txt").getContentAsString(UTF_8);
+    }
+
+    @PulseCacheable(cacheAtCallers = true)
+    @GetMapping("/untracked/default/{kind}")
+    String readDefault(@PathVariable String kind) {
+      return kind.equals("locale")
+          ? String.format("%.1f", 1.5)
+          : Timestamp.from(Instant.EPOCH).toString();
+    }
+
+    @PulseCacheable
+    @GetMapping("/untracked/declared")
+    String callDeclaredMember() {
+      return IDN.toASCII("example.org");
+    }
+
+    @PulseCacheable
+    @GetMapping("/untracked/several")
+    String readSeveralInputs() {
+      return UUID.randomUUID() + " " + Instant.now();
     }
 
     @PulseCacheable
@@ -99,13 +118,13 @@ class SpringKnownIssuesTest {
 
   @Scope("prototype")
   static class PrototypeRule {
-    @Value("${known-issues.prototype:old}")
+    @Value("${unlisted-input.prototype:old}")
     String value;
   }
 
   @RequestScope
   static class RequestRule {
-    @Value("${known-issues.request:old}")
+    @Value("${unlisted-input.request:old}")
     private String value;
 
     String getValue() {
@@ -115,7 +134,6 @@ class SpringKnownIssuesTest {
 
   record Money(int cents) {}
 
-  /** The limit of tracked instances is per class, so only one test may use this class. */
   static class UnitSerializer extends ValueSerializer<Money> {
     String unit = "EUR";
 
@@ -165,7 +183,7 @@ class SpringKnownIssuesTest {
     @GetMapping("/untracked/expression-property")
     String readPropertyByExpression() {
       return new EmbeddedValueResolver(beanFactory)
-          .resolveStringValue("#{systemProperties['known-issues.expression'] ?: 'old'}");
+          .resolveStringValue("#{systemProperties['unlisted-input.expression'] ?: 'old'}");
     }
 
     @PulseCacheable
@@ -190,11 +208,6 @@ class SpringKnownIssuesTest {
     String serializeWithCounter() {
       return createMapper(new CountingSerializer()).writeValueAsString(new Money(1));
     }
-
-    @PulseCacheable
-    Money returnArgument(Money money) {
-      return money;
-    }
   }
 
   @RestController
@@ -212,22 +225,15 @@ class SpringKnownIssuesTest {
     }
   }
 
-  /** Returns a later hit, or the result of a run if the method has none. */
-  private static String readRepeatedly(String target) {
-    waitForHit(back, "/decimal");
-    ResponseEntity<String> response = sendGet(back, target);
-    for (int index = 0; index < 20 && !isHit(response); index++) {
-      response = sendGet(back, target);
-    }
-    return response.getBody();
+  private static void assertMiss(String target, String methodName, String expectedMember)
+      throws IOException {
+    readUncached("unlisted_call|shared_state|bean_creation", back, target);
+    assertThat(explainLatestCall(methodName)).contains(expectedMember);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result survives a change of the configuration of a verified class",
-      withExceptions = AssertionError.class)
-  void noticesChangedConfigurationOfFramework() {
-    readRepeatedly("/untracked/configuration");
+  void noticesChangedConfigurationOfFramework() throws IOException {
+    assertMiss("/untracked/configuration", "readLogLevel", "Logger.isLoggable");
 
     UntrackedController.logger.setLevel(Level.ALL);
 
@@ -235,82 +241,30 @@ class SpringKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result survives a change of a static field of a library",
-      withExceptions = AssertionError.class)
-  void noticesChangedStaticStateOfLibrary() {
-    readRepeatedly("/untracked/static-state");
+  void noticesChangedStaticStateOfLibrary() throws IOException {
+    assertMiss("/untracked/static-state", "readStaticState", "java.security.Security.getProperty");
 
-    Security.setProperty("known-issues-test", "1");
+    Security.setProperty("unlisted-input-test", "1");
 
     assertThat(getBody(back, "/untracked/static-state")).isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a method that assigns a shared field its current value has no hits",
-      withExceptions = AssertionError.class)
-  void cachesRunThatAssignsSameValue() {
-    readRepeatedly("/untracked/assignment");
-
-    assertThat(isHit(sendGet(back, "/untracked/assignment"))).isTrue();
+  void namesFieldThatRunAssigns() throws IOException {
+    assertMiss("/untracked/assignment", "assignSameValue", "isHealthy");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result that depends on a clock that a framework reads is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheClockOfFramework() {
-    assertThat(readRepeatedly("/untracked/library-clock"))
+  void doesNotCacheClockOfFramework() throws IOException {
+    assertMiss("/untracked/library-clock", "readLibraryClock", "LogRecord");
+
+    assertThat(getBody(back, "/untracked/library-clock"))
         .isNotEqualTo(getBody(back, "/untracked/library-clock"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a run that saw an array element change and change back is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheRunThatSawUndoneArrayWrite() {
-    assertThat(SharedContentTest.readAfterReload("array")).isEqualTo("10");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a run that saw Map.Entry.setValue change a map and change it back is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheRunThatSawUndoneEntryWrite() {
-    assertThat(SharedContentTest.readAfterReload("entry")).isEqualTo("10");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a run that saw a library's object change and change back is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheRunThatSawUndoneChangeOfLibraryObject() {
-    assertThat(SharedContentTest.readAfterReload("library-object")).isEqualTo("10");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a run that saw a library change a collection and change it back is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheRunThatSawUndoneWriteByLibrary() {
-    assertThat(SharedContentTest.readAfterReload("library-method")).isEqualTo("10");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "threads share a result if a library or a method reference gets the current thread",
-      withExceptions = AssertionError.class)
-  void separatesThreadsOfUnobservedCall() throws Exception {
-    ThreadKeyTest.assertSeparateThreads("unobserved");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a result survives a change of state that only an unknown callback refers to",
-      withExceptions = AssertionError.class)
-  void noticesChangedStateOfUnknownCallback() {
-    readRepeatedly("/untracked/callback");
+  void noticesChangedStateOfUnknownCallback() throws IOException {
+    assertMiss("/untracked/callback", "readByCallback", "currentRate");
 
     UntrackedController.rate.set(1);
 
@@ -318,27 +272,12 @@ class SpringKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a Java caller gets a copy of a constant whose class belongs to the JDK",
-      withExceptions = AssertionError.class)
-  void returnsConstantOfJdkClassItself() {
-    waitForHit(back, "/decimal");
-    for (int index = 0; index < 20; index++) {
-      assertThat(back.getBean(UntrackedController.class).getFee())
-          .isSameAs(UntrackedController.MINIMUM_FEE);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a result survives a change of a class path resource",
-      withExceptions = AssertionError.class)
   void noticesChangedClassPathResource() throws Exception {
     Path file =
         Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI())
-            .resolve("known-issue.txt");
+            .resolve("unlisted-input.txt");
     Files.writeString(file, "old");
-    readRepeatedly("/untracked/resource");
+    assertMiss("/untracked/resource", "readResource", "ClassPathResource");
 
     Files.writeString(file, "new");
 
@@ -346,60 +285,48 @@ class SpringKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result survives a change of a property in the @Value of a prototype bean",
-      withExceptions = AssertionError.class)
-  void noticesChangedPropertyOfPrototypeBean() {
-    waitForHit(back, "/untracked/prototype-value");
+  void noticesChangedPropertyOfPrototypeBean() throws IOException {
+    assertMiss("/untracked/prototype-value", "readPrototypeValue", "PrototypeRule");
 
-    System.setProperty("known-issues.prototype", "new");
+    System.setProperty("unlisted-input.prototype", "new");
 
     assertThat(getBody(back, "/untracked/prototype-value")).isEqualTo("new");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a caller's result survives a change of the @Value of a request-scoped bean",
-      withExceptions = AssertionError.class)
   void noticesChangedPropertyOfRequestBeanAtCaller() {
-    waitForHit(front, "/untracked/request-value");
+    waitForHit(front, "/relay?path=/price");
+    assertThat(readUncached("untracked_input", front, "/untracked/request-value")).isEqualTo("old");
 
-    System.setProperty("known-issues.request", "new");
+    System.setProperty("unlisted-input.request", "new");
 
     assertThat(getBody(front, "/untracked/request-value")).isEqualTo("new");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result survives a change of a system property that SpEL reads",
-      withExceptions = AssertionError.class)
-  void noticesChangedSystemPropertyOfExpression() {
-    waitForHit(back, "/untracked/expression-property");
+  void noticesChangedSystemPropertyOfExpression() throws IOException {
+    assertMiss(
+        "/untracked/expression-property", "readPropertyByExpression", "EmbeddedValueResolver");
 
-    System.setProperty("known-issues.expression", "new");
+    System.setProperty("unlisted-input.expression", "new");
 
     assertThat(getBody(back, "/untracked/expression-property")).isEqualTo("new");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result that depends on System.currentTimeMillis() in SpEL is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheClockOfExpression() {
-    long cachedMillis = Long.parseLong(waitForHit(back, "/untracked/expression-clock"));
+  void doesNotCacheClockOfExpression() throws IOException {
+    assertMiss("/untracked/expression-clock", "readClockByExpression", "SpelExpressionParser");
+    long earlierMillis = Long.parseLong(getBody(back, "/untracked/expression-clock"));
 
-    await().until(() -> System.currentTimeMillis() > cachedMillis);
+    await().until(() -> System.currentTimeMillis() > earlierMillis);
 
     assertThat(Long.parseLong(getBody(back, "/untracked/expression-clock")))
-        .isGreaterThan(cachedMillis);
+        .isGreaterThan(earlierMillis);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shared serializer is untracked after 256 other instances of its class",
-      withExceptions = AssertionError.class)
-  void noticesChangedSerializerBeyondInstanceLimit() {
-    waitForHit(back, "/untracked/serializer-limit");
+  void noticesChangedSerializerAfterManyOtherInstances() throws IOException {
+    assertMiss("/untracked/serializer-limit", "serializeAfterManyInstances", "UnitSerializer.unit");
 
     ComponentController.sharedSerializer.unit = "USD";
 
@@ -407,25 +334,54 @@ class SpringKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a method whose own serializer increments its field has no hits",
-      withExceptions = AssertionError.class)
   void cachesRunThatIncrementsFieldOfItsOwnSerializer() {
-    readRepeatedly("/untracked/counting-serializer");
-
-    assertThat(Requests.getCacheStatus(sendGet(back, "/untracked/counting-serializer")))
-        .isEqualTo("pulse; hit");
+    assertThat(waitForHit(back, "/untracked/counting-serializer")).isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a Java caller gets a copy of an immutable argument that the method returns",
-      withExceptions = AssertionError.class)
-  void returnsArgumentItself() {
-    waitForHit(back, "/decimal");
-    for (int index = 0; index < 20; index++) {
-      var money = new Money(1);
-      assertThat(back.getBean(ComponentController.class).returnArgument(money)).isSameAs(money);
+  void cachesCallOfDeclaredMember() {
+    assertThat(waitForHit(back, "/untracked/declared")).isEqualTo("example.org");
+  }
+
+  @Test
+  void namesEveryUnlistedMemberOfRun() throws IOException {
+    readUncached("unlisted_call", back, "/untracked/several");
+
+    assertThat(explainLatestCall("readSeveralInputs"))
+        .contains("java.util.UUID.randomUUID", "java.time.Instant.now", "pulse.trusted-calls");
+  }
+
+  @Test
+  void dropsResultsWhenDefaultLocaleChanges() {
+    String target = "/untracked/default/locale";
+    Locale original = Locale.getDefault();
+    Locale.setDefault(Locale.US);
+    try {
+      assertThat(waitForHit(back, target)).isEqualTo("1.5");
+      assertThat(waitForHit(front, "/relay?path=" + target)).isEqualTo("1.5");
+
+      Locale.setDefault(Locale.GERMANY);
+
+      assertThat(getBody(back, target)).isEqualTo("1,5");
+      assertThat(getBody(front, "/relay?path=" + target)).isEqualTo("1,5");
+    } finally {
+      Locale.setDefault(original);
+    }
+  }
+
+  @Test
+  void dropsResultsWhenDefaultTimeZoneChanges() {
+    String target = "/untracked/default/zone";
+    TimeZone original = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+    try {
+      assertThat(waitForHit(back, target)).contains(" 00:00");
+
+      TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+
+      assertThat(getBody(back, target)).contains(" 09:00");
+    } finally {
+      TimeZone.setDefault(original);
     }
   }
 }

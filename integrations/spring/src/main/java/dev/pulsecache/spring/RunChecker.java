@@ -1,0 +1,212 @@
+package dev.pulsecache.spring;
+
+import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.determinism.CheckedRun;
+import dev.pulsecache.determinism.CodePolicy;
+import dev.pulsecache.determinism.RunListener;
+import dev.pulsecache.determinism.Violation;
+import dev.pulsecache.determinism.allowlist.Profile;
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
+
+/**
+ * Connects the {@link CheckedRun} of one {@link TrackingScope} to what the starter tracks: beans,
+ * their proxies, bound collections and the objects of the key. Thread-safe.
+ */
+final class RunChecker implements RunListener {
+  private final TrackingScope scope;
+  private final CodePolicy policy;
+  private final CheckedRun run;
+  private final Set<Object> keyObjects = createIdentitySet();
+
+  /** The objects whose parts have been checked, or are being checked. */
+  private final Set<Object> trackedObjects = createIdentitySet();
+
+  RunChecker(TrackingScope scope, CodePolicy policy) {
+    this.scope = scope;
+    this.policy = policy;
+    run = new CheckedRun(policy, this);
+  }
+
+  private static Set<Object> createIdentitySet() {
+    return Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>(4)));
+  }
+
+  CheckedRun.Activation enterRun() {
+    return run.enter();
+  }
+
+  void stopChecks() {
+    run.stopChecks();
+  }
+
+  void checkEntryPoint(Object bean) {
+    run.checkEntryPoint(bean);
+  }
+
+  /** Lets the run read the fields of {@code value} and of its parts, which are in the key. */
+  void addKeyObjects(@Nullable Object value) {
+    if (value == null || keyObjects.contains(value)) {
+      return;
+    }
+    try (var _ = CheckedRun.suspend()) {
+      for (Object part : KeyEncoder.listParts(value)) {
+        // The run may have bound a bean to a scoped value itself, and that is in no key.
+        if (!(part instanceof Enum) && !SharedFields.isOwner(part) && keyObjects.add(part)) {
+          run.addGivenObject(part);
+        }
+      }
+    }
+  }
+
+  /** Must precede a run whose result is passed to {@link #hasSharedPart}. */
+  void recordAllAllocations() {
+    run.recordAllAllocations();
+  }
+
+  /**
+   * Returns whether {@code result} has a mutable part or an application's object from before the
+   * run.
+   */
+  boolean hasSharedPart(Object result) {
+    for (Object part : ObjectGraph.findObjects(result, _ -> true)) {
+      boolean hasIdentity = KeyEncoder.isMutable(part) || ApplicationCode.contains(part.getClass());
+      if (hasIdentity
+          && (keyObjects.contains(part)
+              || trackedObjects.contains(part)
+              || (ApplicationCode.contains(part.getClass()) && !run.isAllocated(part)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void handleViolation(Violation violation) {
+    // A filter's random id matters only if the response contains it, which LinkServer checks.
+    if (!scope.isInMethod && violation.member().equals("java.util.UUID.randomUUID")) {
+      return;
+    }
+    var cause = MissCause.create(MissCause.toTag(violation.kind()), violation.message());
+    if (isCoveredByExpiry(violation)) {
+      scope.recordVolatileInput(cause);
+    } else {
+      scope.markUncacheable(cause);
+    }
+  }
+
+  /**
+   * An expiry accounts for what libraries return. It does not for the application's own state,
+   * whose writes must not leave a stale result, nor for the thread, which may identify a tenant.
+   */
+  private static boolean isCoveredByExpiry(Violation violation) {
+    Class<?> type = violation.mutableClass();
+    return switch (violation.kind()) {
+      case UNLISTED_CALL -> !violation.member().matches("java\\.lang\\.Thread\\.(?!sleep).*");
+      case SHARED_STATE -> type != null && !holdsApplicationState(type);
+      case UNCHECKED_CODE -> false;
+    };
+  }
+
+  private static boolean holdsApplicationState(Class<?> type) {
+    return type.isArray()
+        || Collection.class.isAssignableFrom(type)
+        || Map.class.isAssignableFrom(type)
+        || type.getPackageName().equals("java.util.concurrent.atomic")
+        || ApplicationCode.contains(type);
+  }
+
+  @Override
+  public boolean trackField(@Nullable Object owner, Field field) {
+    SharedField sharedField = SharedFields.findField(owner, field);
+    if (sharedField != null && scope.fieldReads.addField(sharedField) == null) {
+      scope.markUncacheable(MissCause.createChangedState(sharedField.getName()));
+    }
+    return sharedField != null;
+  }
+
+  @Override
+  public void handleSharedAssignment(@Nullable Object owner, Field field) {
+    if (scope.isInMethod && !keyObjects.contains(owner)) { // SideEffects compares key objects.
+      scope.markUncacheable(MissCause.createChangedState(SharedField.describeField(field)));
+    }
+  }
+
+  @Override
+  public boolean isTracked(Object object) {
+    SharedField collection = BoundCollections.findField(object);
+    if (collection != null) {
+      if (trackedObjects.add(object)) {
+        trackContent(collection);
+      }
+      return true;
+    } else if (SharedFields.isOwner(object) && isPlainClass(object.getClass())) {
+      if (trackedObjects.add(object)) {
+        run.checkCodecFields(object);
+      }
+      return true;
+    }
+    List<Object> delegates = SpringObjects.listDelegates(object);
+    if (delegates != null && trackedObjects.add(object)) {
+      delegates.forEach(delegate -> checkPart(delegate, "a " + object.getClass().getName()));
+    }
+    return delegates != null;
+  }
+
+  /** Returns whether only checked code and Spring's own read the state of an instance. */
+  private boolean isPlainClass(Class<?> type) {
+    Class<?> base = ClassUtils.getUserClass(type);
+    if (base.isRecord() || base.isHidden() || !ApplicationCode.contains(base)) {
+      return false;
+    }
+    while (ApplicationCode.contains(base)) {
+      base = base.getSuperclass();
+    }
+    return base == Object.class
+        || SpringObjects.isBaseClass(base)
+        || policy.trustsMember(base.getName() + ".*");
+  }
+
+  /** Makes the result depend on the version of {@code field}, and checks the parts of its value. */
+  void trackContent(SharedField field) {
+    SharedField.Version version = scope.fieldReads.addField(field);
+    if (version == null) {
+      scope.markUncacheable(MissCause.createChangedState(field.getName()));
+    } else {
+      version.parts.forEach(part -> checkPart(part, field.getName()));
+    }
+  }
+
+  private void checkPart(@Nullable Object part, String ownerDescription) {
+    Class<?> type = part == null ? null : run.findMutableClass(part);
+    if (type != null) {
+      String message =
+          "It used %s, which holds a %s that is not known to be immutable. %s"
+              .formatted(
+                  ownerDescription,
+                  type.getTypeName(),
+                  Profile.SPRING.describeDeclaration(type.getName() + ".*"));
+      handleViolation(new Violation(Violation.Kind.SHARED_STATE, type.getName(), message, type));
+    }
+  }
+
+  /**
+   * Records that a library's {@code type} has run code that an annotation or a mapping declares.
+   */
+  void checkDeclaredCode(Class<?> type) {
+    String member = type.getName() + ".*";
+    if (!policy.trustsMember(member)) {
+      String message =
+          "An expression or a constraint used %s, which may read a clock or static state. %s"
+              .formatted(type.getName(), Profile.SPRING.describeDeclaration(member));
+      handleViolation(new Violation(Violation.Kind.UNLISTED_CALL, member, message, null));
+    }
+  }
+}
