@@ -83,3 +83,17 @@ clocks, I/O and low-level codecs, apart from `Properties`, `Spliterator` and a f
 The three JPA services of spring-petclinic-microservices were then run in one process on PostgreSQL, with `@PulseCacheable` on their seven GET
 methods. Five hit in 99 of 100 requests with no declaration. The other two load a `Visit`, whose constructor calls `new Date()`, and hit as
 often after that one constructor was declared. `OrdinaryApplicationTest` keeps an application of this kind.
+
+## The Spring example
+
+`examples/spring-postgres/run.sh --hit-rate`, one run each, with 2,000 requests for each read and no declaration:
+
+| Read | Before the allowlist | First set | With authentication tokens |
+|---|--:|--:|--:|
+| Entity by key | 100.0% | 99.8% | 99.9% |
+| Page of entities | 100.0% | 99.9% | 99.9% |
+| Join and a Feign call | 99.8% | **0%** | 100.0% |
+| Calls to both services | 100.0% | **0%** | 99.9% |
+
+The first set was chosen by what controllers call. But a result is cached at callers only if the callee's filters pass the checks too, and
+the example's filter creates a `PreAuthenticatedAuthenticationToken`.
