@@ -97,6 +97,13 @@ class EncodedStateTest {
 
   record Nested(Map<String, List<Optional<Credential>>> credentials) {}
 
+  static final class TreeNode {
+    public @Nullable TreeNode parent;
+
+    @JsonIgnoreProperties(value = "parent", allowSetters = true)
+    public List<TreeNode> children = List.of();
+  }
+
   static Stream<Arguments> listRefusedTypes() {
     return Stream.of(
         Arguments.of(EmptyInitialValue.class, "EmptyInitialValue.hasNote"),
@@ -108,6 +115,7 @@ class EncodedStateTest {
         Arguments.of(WriteOnlyLogin.class, "WriteOnlyLogin.pin"),
         Arguments.of(IgnoredGetter.class, "IgnoredGetter.pin"),
         Arguments.of(Wallet.class, "Card.pin"),
+        Arguments.of(TreeNode.class, "TreeNode.parent"),
         Arguments.of(Nested.class, "Password.secret"));
   }
 
@@ -186,5 +194,24 @@ class EncodedStateTest {
             () ->
                 JsonCodec.encodeArgument(Codec.json(UnannotatedFlag.class), new UnannotatedFlag()))
         .withMessageContaining(".hasPhone");
+  }
+
+  static final class DerivedTreeNode {
+    @Derived public @Nullable DerivedTreeNode parent;
+
+    @JsonIgnoreProperties(value = "parent", allowSetters = true)
+    public List<DerivedTreeNode> children = List.of();
+  }
+
+  @Test
+  void omitsDerivedBackReference() {
+    var child = new DerivedTreeNode();
+    var parent = new DerivedTreeNode();
+    child.parent = parent;
+    parent.children = List.of(child);
+    Codec<DerivedTreeNode> codec =
+        ReadEndpoint.of("shop.read", DerivedTreeNode.class, Long.class).getRequestCodec();
+
+    assertThat(codec.decode(JsonCodec.encodeArgument(codec, parent)).children).hasSize(1);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
 import java.util.List;
 import java.util.SortedSet;
@@ -12,8 +14,35 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Writes over a row that has an earlier name or an earlier order. */
+/** Writes over a row that has a removed field, an earlier name or an earlier order. */
 class RowMigrationTest {
+  sealed interface Charge {}
+
+  @JsonIgnoreProperties("tax")
+  record Fee(int cents) implements Charge {}
+
+  @JsonIgnoreProperties(value = "tax", ignoreUnknown = true)
+  record Tip(int cents) implements Charge {}
+
+  record Invoice(
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.SIMPLE_NAME,
+              include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+              property = "t")
+          Charge charge) {}
+
+  private static String formatInvoice(String subtype) {
+    return "{'charge':{'cents':1,'tax':3},'t':'%s'}".formatted(subtype);
+  }
+
+  @Test
+  void dropsRemovedFieldOfSubtypeWithExternalTypeId() {
+    String stored = List.of(formatInvoice("Fee"), formatInvoice("Tip")).toString();
+
+    assertThat(changeRow(Invoice[].class, stored, row -> row))
+        .isEqualTo("[{'charge':{'cents':1},'t':'Fee'},{'charge':{'cents':1},'t':'Tip'}]");
+  }
+
   record Shoe(SortedSet<Integer> sizes, List<Integer> ranks) {}
 
   record Rack(List<Shoe> shoes) {}

@@ -138,6 +138,18 @@ class RowStampTest {
 
   record Basket(List<Line> lines, List<Line> saved) {}
 
+  record OldPurchase(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.EXTERNAL_PROPERTY)
+          OldLine line) {}
+
+  record Purchase(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.EXTERNAL_PROPERTY)
+          Line line) {}
+
+  record OldPromotion(@JsonAlias("offers") List<ParsedOffer> current) {}
+
+  record Promotion(List<Offer> offers) {}
+
   record Weights<T>(List<Optional<T>> kilograms) {}
 
   record IntParcel(Weights<Integer> weights) {}
@@ -194,6 +206,10 @@ class RowStampTest {
             new OldBasket(
                 List.of(new OldLine.Gift("a"), new OldLine.Gift("c")), List.of(new OldLine.Food())),
             new Basket(List.of(new Line.Gift("a"), new Line.Food("ripe")), List.of())),
+        Change.ofJson(new OldPurchase(new OldLine.Food()), new Purchase(new Line.Food("ripe"))),
+        Change.ofJson(
+            new OldPromotion(List.of(new ParsedOffer(new ParsedPrice(200)))),
+            new Promotion(List.of(new Offer(price)))),
         Change.ofCustom(new OldLine.Food(), new Line.Food("ripe")),
         Change.ofJson(
             new IntParcel(new Weights<>(List.of(Optional.of(1)))),

@@ -168,6 +168,8 @@ class CachingTest {
 
   @Test
   void tracksReadOnPoolThreadAndRefusesLateRead() {
+    cluster.checkHandlers(
+        CompletableFuture.class.getName() + ".*", "java.util.concurrent.atomic.**");
     var leakedContext = new AtomicReference<ReadContext>();
     startChain(
         (context, key) -> {

@@ -6,6 +6,9 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Outcome;
@@ -17,9 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +41,8 @@ class FallbackTest {
 
   @BeforeEach
   void checkHandlers() {
-    cluster.checkHandlers(FallbackTest.class.getName() + ".waitForGate");
+    String name = FallbackTest.class.getName();
+    cluster.checkHandlers(name + ".waitForGate", name + ".openGate");
   }
 
   @Test
@@ -45,7 +50,7 @@ class FallbackTest {
     cluster.addRead(FRONT, (_, _) -> new CompletableFuture<Integer>().getNow(-1));
     cluster.start("front-0");
 
-    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+    assertUntracked(7, FALLBACK);
   }
 
   @Test
@@ -68,8 +73,9 @@ class FallbackTest {
         });
     cluster.start("front-0", "leaf-0");
 
-    assertThat(IntStream.range(0, 500).mapToObj(_ -> cluster.invoke(FRONT, 7).join()))
-        .allMatch(Outcome.Unsaved.class::isInstance);
+    for (int index = 0; index < 500; index++) {
+      assertUntracked(7, 0);
+    }
   }
 
   @Test
@@ -80,8 +86,9 @@ class FallbackTest {
       cluster.addRead(FRONT, (_, _) -> executor.submit(task).get());
       cluster.start("front-0");
 
-      assertThat(IntStream.range(0, 20).mapToObj(_ -> cluster.invoke(FRONT, 7).join()))
-          .allMatch(Outcome.Unsaved.class::isInstance);
+      for (int index = 0; index < 20; index++) {
+        assertUntracked(7, FALLBACK);
+      }
     }
   }
 
@@ -99,7 +106,7 @@ class FallbackTest {
         });
     cluster.start("front-0");
 
-    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+    assertUntracked(7, FALLBACK);
   }
 
   static Stream<Named<Callable<Integer>>> listTimeouts() {
@@ -108,13 +115,13 @@ class FallbackTest {
             "completeOnTimeout",
             () -> {
               var value = new CompletableFuture<Integer>();
-              return value.completeOnTimeout(FALLBACK, 50, TimeUnit.MILLISECONDS).join();
+              return value.completeOnTimeout(FALLBACK, 500, TimeUnit.MILLISECONDS).join();
             }),
         Named.of(
             "asynchronous stage",
             () ->
                 new CompletableFuture<Integer>()
-                    .orTimeout(50, TimeUnit.MILLISECONDS)
+                    .orTimeout(500, TimeUnit.MILLISECONDS)
                     .exceptionallyAsync(_ -> FALLBACK)
                     .join()),
         Named.of(
@@ -122,7 +129,7 @@ class FallbackTest {
             () ->
                 CompletableFuture.supplyAsync(
                         () -> FALLBACK,
-                        CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS))
+                        CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS))
                     .join()),
         Named.of(
             "timed wait of a virtual thread",
@@ -130,7 +137,8 @@ class FallbackTest {
               try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
                 return executor
                     .submit(
-                        () -> new CountDownLatch(1).await(50, TimeUnit.MILLISECONDS) ? 0 : FALLBACK)
+                        () ->
+                            new CountDownLatch(1).await(500, TimeUnit.MILLISECONDS) ? 0 : FALLBACK)
                     .get();
               }
             }),
@@ -140,20 +148,20 @@ class FallbackTest {
               try (var timer = Executors.newSingleThreadScheduledExecutor();
                   var executor = Executors.newVirtualThreadPerTaskExecutor()) {
                 var value = new CompletableFuture<Integer>();
-                var _ = timer.schedule(() -> value.complete(FALLBACK), 50, TimeUnit.MILLISECONDS);
+                var _ = timer.schedule(() -> value.complete(FALLBACK), 1, TimeUnit.SECONDS);
                 return executor.submit(value::join).get();
               }
             }),
         Named.of(
             "timed wait",
-            () -> new CountDownLatch(1).await(50, TimeUnit.MILLISECONDS) ? 0 : FALLBACK),
+            () -> new CountDownLatch(1).await(500, TimeUnit.MILLISECONDS) ? 0 : FALLBACK),
         Named.of(
             "Object.wait",
             () -> {
               var monitor = new Object();
               synchronized (monitor) {
                 do {
-                  monitor.wait(50);
+                  monitor.wait(500);
                 } while (Thread.interrupted());
               }
               return FALLBACK;
@@ -163,7 +171,7 @@ class FallbackTest {
             () -> {
               try (var timer = Executors.newSingleThreadScheduledExecutor()) {
                 var value = new CompletableFuture<Integer>();
-                var _ = timer.schedule(() -> value.complete(FALLBACK), 50, TimeUnit.MILLISECONDS);
+                var _ = timer.schedule(() -> value.complete(FALLBACK), 500, TimeUnit.MILLISECONDS);
                 return value.join();
               }
             }));
@@ -175,10 +183,82 @@ class FallbackTest {
     cluster.addRead(FRONT, (_, _) -> timeout.call());
     cluster.start("front-0");
 
-    assertThat(cluster.invoke(FRONT, 7).join())
-        .isInstanceOfSatisfying(
-            Outcome.Unsaved.class,
-            outcome -> assertThat(outcome.reason()).isEqualTo(UnsavedReason.UNTRACKED_INPUT));
+    assertUntracked(7, FALLBACK);
+    assertThat(explainCall())
+        .containsPattern("uses java\\.(util\\.concurrent\\.(Co|Ex)|lang\\.Object\\.wait)");
+  }
+
+  @Test
+  void doesNotCacheFallbackAfterTimeoutOfTaskThatLaterFinishes() {
+    startWithBlockedLeaf(
+        (context, key) -> {
+          try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Integer> value = executor.submit(() -> context.call(LEAF, key));
+            try {
+              return value.get(1, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+              openGate();
+              return FALLBACK;
+            }
+          }
+        });
+
+    assertUntracked(7, FALLBACK);
+    waitUntil(() -> cluster.call(FRONT, 7) == 7);
+  }
+
+  @Test
+  void doesNotCacheFallbackThatIsSetDuringCall() {
+    startWithBlockedLeaf(
+        (context, key) -> {
+          CallFuture<Integer> base = context.callAsync(LEAF, key);
+          var discount =
+              new CompletableFuture<Integer>()
+                  .completeOnTimeout(FALLBACK, 500, TimeUnit.MILLISECONDS);
+          var _ = discount.thenRunAsync(this::openGate);
+          return base.join() + discount.join();
+        });
+
+    assertUntracked(7, 7 + FALLBACK);
+  }
+
+  @Test
+  void doesNotCacheFallbackOfTaskQueuedBehindBlockedTask() throws Exception {
+    try (var executor = Executors.newSingleThreadExecutor();
+        AutoCloseable _ = this::openGate) {
+      startWithBlockedLeaf(
+          (context, key) -> {
+            var value = CompletableFuture.supplyAsync(() -> context.call(LEAF, key), executor);
+            if (key != 0) {
+              Thread.sleep(100);
+              value.complete(FALLBACK);
+            }
+            return value.join();
+          });
+      var _ = cluster.invoke(FRONT, 0);
+      waitUntil(() -> cluster.getRunCount(LEAF) == 1);
+
+      assertUntracked(7, FALLBACK);
+    }
+  }
+
+  /** A pause or a refusal could have replaced the task's value, however short the run is. */
+  @Test
+  void doesNotCacheRunWhoseTaskSucceeds() {
+    openGate();
+    startWithBlockedLeaf(
+        (context, key) -> CompletableFuture.supplyAsync(() -> context.call(LEAF, key)).join());
+
+    for (int index = 0; index < 20; index++) {
+      assertUntracked(7, 7);
+    }
+    assertThat(explainCall()).contains("CompletableFuture.supplyAsync");
+  }
+
+  private void startWithBlockedLeaf(Handler<ReadContext, Integer, Integer> front) {
+    cluster.addRead(LEAF, (_, key) -> waitForGate(key));
+    cluster.addRead(FRONT, front);
+    cluster.start("front-0", "leaf-0");
   }
 
   private int waitForGate(int value) throws InterruptedException {
@@ -186,11 +266,31 @@ class FallbackTest {
     return value;
   }
 
+  private void openGate() {
+    gate.countDown();
+  }
+
+  private void assertUntracked(int key, int expectedValue) {
+    CompletableFuture<Outcome> response = cluster.invoke(FRONT, key);
+
+    assertThat(TestCluster.decodeResponse(FRONT, response)).isEqualTo(expectedValue);
+    assertThat(response.join())
+        .isInstanceOfSatisfying(
+            Outcome.Unsaved.class,
+            outcome -> assertThat(outcome.reason()).isEqualTo(UnsavedReason.UNTRACKED_INPUT));
+  }
+
+  private String explainCall() {
+    ServiceNode node = cluster.getNode("front-0");
+    HostedEndpoint endpoint = requireNonNull(node.findEndpoint(FRONT.getName()));
+    return new NodeDiagnostics(node)
+        .explainCall(endpoint, endpoint.createKey(new byte[] {'7'}))
+        .state();
+  }
+
   @Test
   void cachesAnswerButNotFallbackOfCallWithTimeout() {
-    cluster.addRead(LEAF, (_, key) -> waitForGate(key));
-    cluster.addRead(
-        FRONT,
+    startWithBlockedLeaf(
         (context, key) -> {
           try {
             return context.callAsync(LEAF, key, Duration.ofMillis(100)).join();
@@ -198,10 +298,9 @@ class FallbackTest {
             return FALLBACK;
           }
         });
-    cluster.start("front-0", "leaf-0");
 
     assertThat(cluster.call(FRONT, 7)).isEqualTo(FALLBACK);
-    gate.countDown();
+    openGate();
 
     waitUntil(() -> cluster.invoke(FRONT, 7).join() instanceof CachedResponse);
     assertThat(cluster.call(FRONT, 7)).isEqualTo(7);
@@ -212,13 +311,7 @@ class FallbackTest {
     cluster.addRead(FRONT, (_, _) -> (int) System.nanoTime());
     cluster.start("front-0");
 
-    ServiceNode node = cluster.getNode("front-0");
-    HostedEndpoint endpoint = requireNonNull(node.findEndpoint(FRONT.getName()));
-
-    assertThat(
-            new NodeDiagnostics(node)
-                .explainCall(endpoint, endpoint.createKey(new byte[] {'7'}))
-                .state())
+    assertThat(explainCall())
         .contains("uses java.lang.System.nanoTime", "application.trusted_calls");
   }
 }
