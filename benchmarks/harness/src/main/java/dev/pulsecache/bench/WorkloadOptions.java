@@ -31,8 +31,9 @@ public final class WorkloadOptions {
   @Option(
       names = "--codec",
       paramLabel = "CODEC",
-      description = "padding: bytes that nothing parses.")
-  WorkloadCodec codec = WorkloadCodec.PADDING;
+      description =
+          "default: typed records in the JSON codec that users get. padding: bytes that nothing parses.")
+  WorkloadCodec codec = WorkloadCodec.DEFAULT;
 
   @Option(
       names = "--scale",

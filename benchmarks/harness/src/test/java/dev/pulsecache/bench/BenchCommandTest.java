@@ -28,6 +28,7 @@ class BenchCommandTest {
         .isBetween(1.0, report.scored().framesPerRequest());
     assertThat(report.maxCollectorPauseMsByProcess()).hasSize(6);
 
+    assertThat(report.codec()).isEqualTo("default");
     assertThat(report.processCount()).isEqualTo(6);
     assertThat(report.check().repliesReceived())
         .isEqualTo(4 * 20 * 3)
@@ -41,6 +42,16 @@ class BenchCommandTest {
   @Test
   void ttlModeServesStaleResults() {
     assertThat(runBenchmark(1, "--mode=ttl").check().violations().get("freshness")).isPositive();
+  }
+
+  @Test
+  void paddingCodecAnswersEveryRequestCorrectly() {
+    Path page = directory.resolve("report.html");
+    BenchReport report = runBenchmark(0, "--codec=padding", "--html=" + page);
+
+    assertThat(report.codec()).isEqualTo("padding");
+    assertThat(report.check().repliesChecked()).isEqualTo(4 * 20 * 3);
+    assertThat(page).content().contains("codec padding");
   }
 
   @Test

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -51,12 +51,12 @@ class VectorsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"STRICT", "OFF"})
-  void answersTheVectorsOverHttp(BenchmarkMode mode) throws Exception {
+  @CsvSource({"STRICT, DEFAULT", "STRICT, PADDING", "OFF, DEFAULT"})
+  void answersTheVectorsOverHttp(BenchmarkMode mode, WorkloadCodec codec) throws Exception {
     var file =
         WorkloadFile.read(
             List.of(Path.of("../workloads/pullwick-peak.yaml")), Overrides.ofScale(0.00002));
-    Address gateway = startCluster(file, mode);
+    Address gateway = startCluster(file, mode, codec);
 
     try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       for (String line : Files.readAllLines(Path.of("../workloads/pullwick-vectors.jsonl"))) {
@@ -86,7 +86,8 @@ class VectorsTest {
     }
   }
 
-  private Address startCluster(WorkloadFile file, BenchmarkMode mode) throws IOException {
+  private Address startCluster(WorkloadFile file, BenchmarkMode mode, WorkloadCodec codec)
+      throws IOException {
     Address gateway = PortAllocator.allocateAddress();
     List<ProcessConfig> members = new ArrayList<>();
     for (String id : List.of("store-0-0", "store-0-1", "store-0-2")) {
@@ -110,13 +111,7 @@ class VectorsTest {
     }
     ClusterConfig config =
         new WorkloadDeployment(
-                file,
-                mode,
-                WorkloadCodec.PADDING,
-                1,
-                ClusterFile.of(Map.of()),
-                Duration.ZERO,
-                List.of())
+                file, mode, codec, 1, ClusterFile.of(Map.of()), Duration.ZERO, List.of())
             .createClusterFile(directory)
             .withField("request_timeout", "60s")
             .withProcesses(members)

@@ -201,9 +201,7 @@ final class LoadClient {
       ServiceNode node = requireNonNull(gateway.service);
       HostedEndpoint hosted = requireNonNull(node.findEndpoint(endpoint.getName()));
       var key =
-          new CallKey(
-              endpoint.getName(),
-              endpoint.getRequestCodec().encode(request.invocation.arguments()));
+          new CallKey(endpoint.getName(), endpoint.encodeRequest(request.invocation.arguments()));
       Outcome hit = hosted.isWrite() ? null : node.findHit(hosted, key);
       if (hit != null) {
         sendReply(hit);

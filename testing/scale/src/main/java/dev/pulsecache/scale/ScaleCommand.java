@@ -120,6 +120,13 @@ public final class ScaleCommand implements Callable<Integer> {
       description = "A cluster file with settings such as lease and routing.")
   @Nullable Path baseConfigFile;
 
+  @Option(
+      names = "--codec",
+      paramLabel = "CODEC",
+      description =
+          "As in pulse bench: ${COMPLETION-CANDIDATES}. Only padding is shrunk to fit the heap.")
+  WorkloadCodec codec = WorkloadCodec.PADDING;
+
   @Option(names = "--no-cache", description = "Runs as pulse bench --mode off.")
   boolean isCacheOff;
 
@@ -218,6 +225,7 @@ public final class ScaleCommand implements Callable<Integer> {
             clusterZones.getCount()),
         share,
         instanceFactor,
+        codec,
         isRealTimeAfterWarmUp);
   }
 
@@ -245,7 +253,7 @@ public final class ScaleCommand implements Callable<Integer> {
         new WorkloadDeployment(
             scaled.file(),
             isCacheOff ? BenchmarkMode.OFF : BenchmarkMode.STRICT,
-            WorkloadCodec.PADDING,
+            codec,
             shardCount != null
                 ? shardCount
                 : Math.ceilDiv(countInstances(workload), INSTANCES_PER_SHARD),
@@ -255,7 +263,8 @@ public final class ScaleCommand implements Callable<Integer> {
     // Budgets fill at about the same point of the schedule.
     double budgetShare = scaled.toSimulatedNs(workload.durationS()) / 1e9 / workload.durationS();
     long resultBytes =
-        Math.round(workload.resultLimitBytes() * budgetShare / ScaledWorkload.PADDING_DIVISOR);
+        Math.round(
+            workload.resultLimitBytes() * budgetShare / ScaledWorkload.getSizeDivisor(codec));
     long dependencyBytes = Math.round(workload.dependencyLimitBytes() * budgetShare);
     return deployment
         .createClusterFile(directory)
@@ -279,8 +288,8 @@ public final class ScaleCommand implements Callable<Integer> {
     List<HostCapacity> capacities =
         hosts.createCapacities(processCount, clusterZones.getCount(), seed);
     System.out.printf(
-        "%s at scale %s: %,d processes on %,d hosts, key share %.3g%n",
-        workload.name(), scale, processCount, capacities.size(), scaled.keyShare());
+        "%s at scale %s: %,d processes on %,d hosts, key share %.3g, codec %s%n",
+        workload.name(), scale, processCount, capacities.size(), scaled.keyShare(), codec);
     try (var simulation =
             new InMemorySimulation(
                 seed,
@@ -291,6 +300,7 @@ public final class ScaleCommand implements Callable<Integer> {
           new SimulatedCluster(
               simulation,
               workload,
+              codec,
               counts,
               LoadEstimate.sampleWorkload(
                   readWorkload(1.0, clusterZones).file(),

@@ -23,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record ScaleReport(
     String workload,
+    String codec,
     double scale,
     double keyShare,
     long seed,
@@ -108,6 +109,7 @@ record ScaleReport(
             / Math.max(1, result.replyCount());
     return new ScaleReport(
         workload,
+        codec,
         scale,
         keyShare,
         seed,

@@ -100,6 +100,7 @@ final class ScaleRun {
     }
     return new ScaleReport(
         workload.name(),
+        cluster.codec.toString(),
         workload.scale(),
         scaled.keyShare(),
         seed,

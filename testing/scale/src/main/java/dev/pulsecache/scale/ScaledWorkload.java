@@ -1,5 +1,6 @@
 package dev.pulsecache.scale;
 
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.StreamSpec;
 import dev.pulsecache.workload.StreamSpec.RatePoint;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param realTimeStartS the time of the schedule from which it is not shortened
  */
 record ScaledWorkload(WorkloadFile file, double keyShare, int realTimeStartS) {
-  /** The padding and the budget for results are both divided by this. */
-  static final int PADDING_DIVISOR = 32;
+  private static final int PADDING_DIVISOR = 32;
 
   /** The requests of a run whose caches fit a heap of 16 GiB. */
   private static final double MAX_REQUEST_COUNT = 6e6;
@@ -33,6 +33,7 @@ record ScaledWorkload(WorkloadFile file, double keyShare, int realTimeStartS) {
       Overrides overrides,
       @Nullable Double keyShare,
       int instanceFactor,
+      WorkloadCodec codec,
       boolean isRealTimeAfterWarmUp) {
     WorkloadFile original = WorkloadFile.read(files, overrides);
     double share =
@@ -42,12 +43,17 @@ record ScaledWorkload(WorkloadFile file, double keyShare, int realTimeStartS) {
     var editor = new WorkloadEditor(original);
     editor.mergeKeys(share);
     editor.multiplyFields("services", "instances", instanceFactor);
-    editor.multiplyFields("tables", "value_bytes", 1.0 / PADDING_DIVISOR);
-    editor.multiplyFields("endpoints", "response_bytes", 1.0 / PADDING_DIVISOR);
+    editor.multiplyFields("tables", "value_bytes", 1.0 / getSizeDivisor(codec));
+    editor.multiplyFields("endpoints", "response_bytes", 1.0 / getSizeDivisor(codec));
     return new ScaledWorkload(
         editor.createFile(overrides),
         share,
         isRealTimeAfterWarmUp ? original.workload().warmupS() : original.workload().durationS());
+  }
+
+  /** Returns the divisor of the sizes of responses and rows, and of the budget for results. */
+  static int getSizeDivisor(WorkloadCodec codec) {
+    return codec == WorkloadCodec.PADDING ? PADDING_DIVISOR : 1;
   }
 
   Workload getWorkload() {

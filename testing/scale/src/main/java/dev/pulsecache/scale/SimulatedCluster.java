@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.bench.placement.LoadEstimate;
 import dev.pulsecache.bench.placement.Placement;
 import dev.pulsecache.bench.service.WorkloadApplication;
+import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.bench.service.WorkloadSchema;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
@@ -51,6 +52,7 @@ final class SimulatedCluster {
 
   final InMemorySimulation simulation;
   final Workload workload;
+  final WorkloadCodec codec;
   final WorkloadSchema schema;
 
   /** The size of each endpoint's responses before {@link ScaledWorkload} reduced it, by name. */
@@ -80,20 +82,22 @@ final class SimulatedCluster {
   SimulatedCluster(
       InMemorySimulation simulation,
       Workload workload,
+      WorkloadCodec codec,
       ClusterFile counts,
       LoadEstimate loads,
       List<HostCapacity> capacities,
       Duration zoneRoundTrip) {
     this.simulation = simulation;
     this.workload = workload;
-    this.schema = new WorkloadSchema(workload);
+    this.codec = codec;
+    this.schema = new WorkloadSchema(workload, codec);
     workload
         .endpoints()
         .forEach(
             endpoint ->
                 responseBytesByEndpoint.put(
                     schema.getEndpoint(endpoint).getName(),
-                    (long) endpoint.responseBytes() * ScaledWorkload.PADDING_DIVISOR));
+                    (long) endpoint.responseBytes() * ScaledWorkload.getSizeDivisor(codec)));
     this.serviceNames =
         Stream.concat(
                 Stream.of(Node.STORE), workload.services().stream().map(Workload.Service::name))

@@ -64,7 +64,11 @@ final class GatewayRequest extends PooledRequest {
     }
   }
 
-  private static @Nullable CallResult decodeResult(ByteBuf body) {
+  /** Returns null for a body that is malformed, or shorter than the endpoint's stated size. */
+  private @Nullable CallResult decodeResult(ByteBuf body) {
+    if (body.readableBytes() < attempt.invocation.endpoint().responseBytes()) {
+      return null;
+    }
     try {
       return JsonResultCodec.decodeBody(body.nioBuffer());
     } catch (IllegalArgumentException e) {

@@ -20,14 +20,11 @@ final class ArgumentCodec extends BinaryCodec<ListValue> {
 
   @Override
   public ListValue decodeParameters(Map<String, List<String>> parameters) {
+    checkParameters(parameters, names);
     var arguments = new Value[names.size()];
     for (int index = 0; index < arguments.length; index++) {
       String name = names.get(index);
       List<String> texts = parameters.getOrDefault(name, List.of());
-      if (texts.size() != 1) {
-        throw new IllegalArgumentException(
-            "expected parameter " + name + " once, found it " + texts.size() + " times");
-      }
       try {
         arguments[index] = ValueJson.parse(texts.getFirst());
       } catch (IllegalArgumentException e) {
@@ -35,11 +32,22 @@ final class ArgumentCodec extends BinaryCodec<ListValue> {
             "parameter %s=%.80s: %s".formatted(name, texts.getFirst(), e.getMessage()), e);
       }
     }
+    return ListValue.of(arguments);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless exactly {@code names} occur, each once. */
+  static void checkParameters(Map<String, List<String>> parameters, List<String> names) {
+    for (String name : names) {
+      int count = parameters.getOrDefault(name, List.of()).size();
+      if (count != 1) {
+        throw new IllegalArgumentException(
+            "expected parameter " + name + " once, found it " + count + " times");
+      }
+    }
     if (parameters.size() > names.size()) {
       throw new IllegalArgumentException(
           "expected parameters " + names + ", found " + parameters.keySet());
     }
-    return ListValue.of(arguments);
   }
 
   private static ListValue readArguments(ValueReader input, List<String> names) {

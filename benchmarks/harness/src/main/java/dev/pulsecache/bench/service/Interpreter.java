@@ -1,7 +1,6 @@
 package dev.pulsecache.bench.service;
 
 import dev.pulsecache.api.CallFuture;
-import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
@@ -15,6 +14,7 @@ import dev.pulsecache.workload.expression.Bindings;
 import dev.pulsecache.workload.expression.Expression;
 import dev.pulsecache.workload.expression.ListValue;
 import dev.pulsecache.workload.expression.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +30,17 @@ import org.jspecify.annotations.Nullable;
  * so sequential loops inside one parallel step advance together, one element per round.
  */
 final class Interpreter {
+  private record Response(WorkloadEndpoint<?, ?> callee, Object message, CallResult result) {}
+
   private final WorkloadSchema schema;
   private final EndpointSpec endpoint;
   private final ReadContext context;
   private final HandlerEnvironment environment;
   private final @Nullable TtlCache ttlCache;
   private final Bindings bindings;
+
+  /** The responses of the calls that have completed. */
+  private final List<Response> responses = new ArrayList<>();
 
   /** The draws that no operation has taken yet. */
   private Witness draws = Witness.EMPTY;
@@ -54,7 +59,24 @@ final class Interpreter {
     this.bindings = new Bindings(endpoint.slotCount(), () -> Witness.toRandomValue(drawRandom()));
   }
 
-  CallResult runHandler(ListValue arguments) throws InterruptedException {
+  /**
+   * Returns the response. If that of a call equals it, the handler returns that same object without
+   * reading its items. It reads the items of all other responses.
+   */
+  <Q, R> R runHandler(WorkloadEndpoint<Q, R> hosted, Q request) throws InterruptedException {
+    CallResult result = computeResult(hosted.requestFormat.readValue(request));
+    R forwarded = null;
+    for (Response response : responses) {
+      if (hosted.hasSameResponses(response.callee) && result.equals(response.result)) {
+        forwarded = hosted.castResponse(response.message);
+      } else {
+        RecordFormats.checkItems(response.result.value(), response.message);
+      }
+    }
+    return forwarded != null ? forwarded : hosted.responseFormat.createMessage(result);
+  }
+
+  private CallResult computeResult(ListValue arguments) throws InterruptedException {
     if (endpoint.usesRandom()) {
       context.markUncacheable();
     }
@@ -103,9 +125,9 @@ final class Interpreter {
 
   private Operation startAction(Step.Action action) {
     if (action instanceof Step.Call call) {
-      return startCall(call);
+      return startCall(schema.getEndpoint(call.endpoint()), call);
     } else if (action instanceof Step.Get get) {
-      return startGet(get);
+      return startGet(schema.getTable(get.table()), get);
     } else if (action instanceof Step.Put put) {
       return startPut(put);
     } else if (action instanceof Step.Parallel(List<Step> steps)) {
@@ -114,45 +136,50 @@ final class Interpreter {
     return new Immediate(((Step.Let) action).value().evaluate(bindings));
   }
 
-  private Operation startCall(Step.Call call) {
+  private <Q, R> Operation startCall(WorkloadEndpoint<Q, R> callee, Step.Call call) {
     ListValue arguments = Expression.evaluateAll(call.arguments(), bindings);
-    Endpoint<ListValue, CallResult> callee = schema.getEndpoint(call.endpoint());
+    Q request = callee.requestFormat.createMessage(arguments);
+    CallFuture<R> future =
+        callee.endpoint instanceof ReadEndpoint<Q, R> read
+            ? startRead(call.endpoint(), read, request)
+            : ((WriteContext) context).callAsync((WriteEndpoint<Q, R>) callee.endpoint, request);
     return new Remote(
-        callee instanceof ReadEndpoint<ListValue, CallResult> read
-            ? startRead(call.endpoint(), read, arguments)
-            : ((WriteContext) context)
-                .callAsync((WriteEndpoint<ListValue, CallResult>) callee, arguments));
+        () -> {
+          R message = future.join();
+          CallResult result = callee.responseFormat.readValue(message);
+          responses.add(new Response(callee, message, result));
+          return result;
+        });
   }
 
-  private CallFuture<CallResult> startRead(
-      EndpointSpec spec, ReadEndpoint<ListValue, CallResult> callee, ListValue arguments) {
+  private <Q, R> CallFuture<R> startRead(EndpointSpec spec, ReadEndpoint<Q, R> callee, Q request) {
     return ttlCache == null || !spec.isDeterministic()
-        ? context.callAsync(callee, arguments)
+        ? context.callAsync(callee, request)
         : ttlCache.startRead(
             context,
-            Map.entry(callee.getName(), arguments),
+            Map.entry(callee.getName(), request),
             spec.responseBytes(),
-            () -> context.callAsync(callee, arguments));
+            () -> context.callAsync(callee, request));
   }
 
-  private Operation startGet(Step.Get get) {
-    Key<StoredRow> key = schema.getKey(get.table(), Expression.evaluateAll(get.key(), bindings));
+  private <V> Operation startGet(WorkloadTable<V> table, Step.Get get) {
+    Key<V> key = table.getKey(Expression.evaluateAll(get.key(), bindings));
     var row =
         ttlCache == null
             ? context.getStore().getAsync(key)
             : ttlCache.startRead(
                 context, key, get.table().valueBytes(), () -> context.getStore().getAsync(key));
-    return new Remote(() -> new CallResult(row.join().orElseThrow().value(), Witness.EMPTY));
+    return new Remote(
+        () ->
+            new CallResult(
+                table.rowFormat.readValue(row.join().orElseThrow()).value(), Witness.EMPTY));
   }
 
   private Operation startPut(Step.Put put) {
     ListValue key = Expression.evaluateAll(put.key(), bindings);
-    PutFunction update = schema.getPutFunction(put);
-    var argument = update.createArgument(bindings, update.usesRandom ? drawRandom() : 0);
-    var future =
-        ((WriteContext) context)
-            .getStore()
-            .updateAsync(schema.getKey(put.table(), key), update.function, argument);
+    PutFunction<?, ?, ?> update = schema.getPutFunction(put);
+    long randomSeed = update.usesRandom ? drawRandom() : 0;
+    var future = update.startUpdate((WriteContext) context, key, bindings, randomSeed);
     return new Remote(
         () -> {
           PutFunction.Change change = future.join();

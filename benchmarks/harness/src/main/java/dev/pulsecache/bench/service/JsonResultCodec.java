@@ -12,11 +12,11 @@ import java.util.Arrays;
 import java.util.Base64;
 
 /**
- * The responses of the entry service, which the gateway sends unchanged: {@code
+ * The padded responses of the entry service, which the gateway sends unchanged: {@code
  * {"result":VALUE,"witness":"BASE64","padding":"xxx"}}. An empty witness is omitted.
  */
 public final class JsonResultCodec implements Codec<CallResult> {
-  private static final String RESULT_PREFIX = "{\"result\":";
+  static final String RESULT_PREFIX = "{\"result\":";
   private static final String WITNESS_PREFIX = ",\"witness\":\"";
 
   private final int minBytes;
@@ -25,12 +25,15 @@ public final class JsonResultCodec implements Codec<CallResult> {
     this.minBytes = minBytes;
   }
 
-  /** Decodes a body without reading its padding, or throws {@link IllegalArgumentException}. */
+  /**
+   * Decodes a body of either codec up to its witness, or throws {@link IllegalArgumentException}.
+   */
   public static CallResult decodeBody(ByteBuffer body) {
     if (!acceptText(body, RESULT_PREFIX)) {
       throw new IllegalArgumentException("expected a body that starts with " + RESULT_PREFIX);
     }
     Value value = ValueJson.read(body);
+    ValueJson.skipWhitespace(body);
     if (!acceptText(body, WITNESS_PREFIX)) {
       return new CallResult(value, Witness.EMPTY);
     }
@@ -38,19 +41,30 @@ public final class JsonResultCodec implements Codec<CallResult> {
     while (end < body.limit() && body.get(end) != '"') {
       end++;
     }
-    byte[] witness = Base64.getDecoder().decode(body.limit(end)).array();
-    return new CallResult(value, Witness.readFrom(new ValueReader(witness)));
+    return new CallResult(value, decodeWitness(US_ASCII.decode(body.limit(end)).toString()));
+  }
+
+  /** Returns Base64, or the empty string for the empty witness. */
+  static String encodeWitness(Witness witness) {
+    if (witness.isEmpty()) {
+      return "";
+    }
+    var output = new ValueWriter();
+    witness.writeTo(output);
+    return Base64.getEncoder().encodeToString(output.toBytes());
+  }
+
+  static Witness decodeWitness(String text) {
+    return text.isEmpty()
+        ? Witness.EMPTY
+        : Witness.readFrom(new ValueReader(Base64.getDecoder().decode(text)));
   }
 
   @Override
   public byte[] encode(CallResult result) {
     var text = new StringBuilder(64).append(RESULT_PREFIX).append(result.value());
     if (!result.witness().isEmpty()) {
-      var witness = new ValueWriter();
-      result.witness().writeTo(witness);
-      text.append(WITNESS_PREFIX)
-          .append(Base64.getEncoder().encodeToString(witness.toBytes()))
-          .append('"');
+      text.append(WITNESS_PREFIX).append(encodeWitness(result.witness())).append('"');
     }
     byte[] head = text.append(",\"padding\":\"").toString().getBytes(US_ASCII);
     byte[] body = Arrays.copyOf(head, Math.max(minBytes, head.length + 2));

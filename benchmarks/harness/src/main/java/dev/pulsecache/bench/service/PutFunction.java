@@ -1,9 +1,9 @@
 package dev.pulsecache.bench.service;
 
-import dev.pulsecache.api.Codec;
-import dev.pulsecache.api.Table;
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.expression.Bindings;
@@ -18,39 +18,33 @@ import java.util.Optional;
  * expression reads, and the seed of its {@code random()} values, so that a rerun gives the same
  * row.
  */
-final class PutFunction {
+final class PutFunction<V, A, R> {
   /** What the store needs to evaluate the value. */
   record Argument(ListValue variables, long randomSeed) {}
 
   /** What the put did. */
   record Change(StoredRow oldRow, Value newValue) {}
 
-  private static final Codec<Argument> ARGUMENT_CODEC =
-      new BinaryCodec<>(
-          0,
-          (argument, output) -> {
-            output.writeValue(argument.variables());
-            output.writeLong(argument.randomSeed());
-          },
-          input -> new Argument(input.readValue().asList(), input.readLong()));
-
-  private static final Codec<Change> CHANGE_CODEC =
-      new BinaryCodec<>(
-          0,
-          (change, output) -> {
-            change.oldRow().writeTo(output);
-            output.writeValue(change.newValue());
-          },
-          input -> new Change(StoredRow.readFrom(input), input.readValue()));
-
-  final UpdateFunction<StoredRow, Argument, Change> function;
+  final UpdateFunction<V, A, R> function;
   final boolean usesRandom;
 
+  private final WorkloadTable<V> table;
+  private final MessageFormat<Argument, A> argumentFormat;
+  private final MessageFormat<Change, R> changeFormat;
   private final Step.Put put;
   private final int slotCount;
   private final int[] capturedSlots;
 
-  PutFunction(String name, Step.Put put, Table<StoredRow> table, int slotCount) {
+  PutFunction(
+      String name,
+      Step.Put put,
+      int slotCount,
+      WorkloadTable<V> table,
+      MessageFormat<Argument, A> argumentFormat,
+      MessageFormat<Change, R> changeFormat) {
+    this.table = table;
+    this.argumentFormat = argumentFormat;
+    this.changeFormat = changeFormat;
     this.put = put;
     this.slotCount = slotCount;
     usesRandom = put.value().usesRandom();
@@ -64,25 +58,33 @@ final class PutFunction {
             .filter(slot -> slot < put.oldSlot())
             .distinct()
             .toArray();
-    function = new UpdateFunction<>(name, table, ARGUMENT_CODEC, CHANGE_CODEC, this::applyPut);
+    function =
+        new UpdateFunction<>(
+            name, table.table, argumentFormat.codec(), changeFormat.codec(), this::applyPut);
   }
 
-  Argument createArgument(Bindings bindings, long randomSeed) {
+  CallFuture<Change> startUpdate(
+      WriteContext context, ListValue key, Bindings bindings, long randomSeed) {
     var variables = new Value[capturedSlots.length];
     Arrays.setAll(variables, index -> bindings.get(capturedSlots[index]));
-    return new Argument(ListValue.of(variables), randomSeed);
+    A argument = argumentFormat.createMessage(new Argument(ListValue.of(variables), randomSeed));
+    CallFuture<R> future = context.getStore().updateAsync(table.getKey(key), function, argument);
+    return () -> changeFormat.readValue(future.join());
   }
 
-  private Update<StoredRow, Change> applyPut(Optional<StoredRow> currentRow, Argument argument) {
-    StoredRow oldRow = currentRow.orElseThrow();
+  private Update<V, R> applyPut(Optional<V> currentRow, A message) {
+    Argument argument = argumentFormat.readValue(message);
+    StoredRow oldRow = table.rowFormat.readValue(currentRow.orElseThrow());
     var bindings = new Bindings(slotCount, Witness.createPutRandomSource(argument.randomSeed()));
     for (int index = 0; index < capturedSlots.length; index++) {
       bindings.set(capturedSlots[index], argument.variables().get(index));
     }
     bindings.set(put.oldSlot(), oldRow.value());
     Value newValue = put.value().evaluate(bindings);
-    StoredRow newRow =
-        newValue.equals(oldRow.value()) ? oldRow : new StoredRow(oldRow.version() + 1, newValue);
-    return new Update<>(newRow, new Change(oldRow, newValue));
+    V newRow =
+        newValue.equals(oldRow.value())
+            ? currentRow.orElseThrow()
+            : table.rowFormat.createMessage(new StoredRow(oldRow.version() + 1, newValue));
+    return new Update<>(newRow, changeFormat.createMessage(new Change(oldRow, newValue)));
   }
 }

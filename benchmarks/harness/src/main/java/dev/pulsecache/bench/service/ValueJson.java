@@ -74,7 +74,7 @@ public final class ValueJson {
     return peekByte(input) == expected && input.get() == expected;
   }
 
-  private static void skipWhitespace(ByteBuffer input) {
+  static void skipWhitespace(ByteBuffer input) {
     while (Character.isWhitespace(peekByte(input))) {
       input.get();
     }

@@ -11,7 +11,6 @@ import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.Workload;
 import dev.pulsecache.workload.WorkloadFile;
-import dev.pulsecache.workload.expression.ListValue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,11 @@ public final class WorkloadApplication implements Application {
         WorkloadFile.read(
                 List.of(Path.of(settings.workloadFile())), Overrides.ofScale(settings.scale()))
             .workload();
-    registerWorkload(registry, workload, new WorkloadSchema(workload), HandlerEnvironment.SYSTEM);
+    registerWorkload(
+        registry,
+        workload,
+        new WorkloadSchema(workload, settings.codec()),
+        HandlerEnvironment.SYSTEM);
   }
 
   /** Registers the tables and handlers of {@code workload}, whose schema is {@code schema}. */
@@ -66,25 +69,40 @@ public final class WorkloadApplication implements Application {
         TtlCache.class.getName() + ".**",
         WorkloadSchema.class.getName() + ".*");
     for (TableSpec table : workload.tables()) {
-      registry.addInitialValues(
-          schema.getTable(table),
-          key -> new StoredRow(0, table.computeInitialValue(WorkloadSchema.decodeKey(key))));
+      registerTable(registry, table, schema.getTable(table));
     }
     schema.getPutFunctions().forEach(put -> registry.addUpdateFunction(put.function));
     for (EndpointSpec spec : workload.endpoints()) {
-      switch (schema.getEndpoint(spec)) {
-        case ReadEndpoint<ListValue, CallResult> read ->
-            registry.addRead(read, createHandler(schema, spec, environment));
-        case WriteEndpoint<ListValue, CallResult> write ->
-            registry.addWrite(write, createHandler(schema, spec, environment));
-      }
+      registerEndpoint(registry, schema, schema.getEndpoint(spec), environment);
     }
   }
 
-  private static <C extends ReadContext> Handler<C, ListValue, CallResult> createHandler(
-      WorkloadSchema schema, EndpointSpec spec, HandlerEnvironment environment) {
+  private static <V> void registerTable(Registry registry, TableSpec spec, WorkloadTable<V> table) {
+    registry.addInitialValues(
+        table.table,
+        key ->
+            table.rowFormat.createMessage(
+                new StoredRow(0, spec.computeInitialValue(WorkloadSchema.decodeKey(key)))));
+  }
+
+  private static <Q, R> void registerEndpoint(
+      Registry registry,
+      WorkloadSchema schema,
+      WorkloadEndpoint<Q, R> endpoint,
+      HandlerEnvironment environment) {
+    switch (endpoint.endpoint) {
+      case ReadEndpoint<Q, R> read ->
+          registry.addRead(read, createHandler(schema, endpoint, environment));
+      case WriteEndpoint<Q, R> write ->
+          registry.addWrite(write, createHandler(schema, endpoint, environment));
+    }
+  }
+
+  private static <C extends ReadContext, Q, R> Handler<C, Q, R> createHandler(
+      WorkloadSchema schema, WorkloadEndpoint<Q, R> endpoint, HandlerEnvironment environment) {
     TtlCache cache = ttlCache;
-    return (context, arguments) ->
-        new Interpreter(schema, spec, context, environment, cache).runHandler(arguments);
+    return (context, request) ->
+        new Interpreter(schema, endpoint.spec, context, environment, cache)
+            .runHandler(endpoint, request);
   }
 }

@@ -1,14 +1,8 @@
 package dev.pulsecache.bench.service;
 
-import dev.pulsecache.api.Codec;
-import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.Key;
-import dev.pulsecache.api.ReadEndpoint;
-import dev.pulsecache.api.Table;
-import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.RowId;
-import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.TableSpec;
@@ -25,18 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The API's endpoints, tables and update functions for one workload. Immutable. */
 public final class WorkloadSchema {
-  private final List<Table<StoredRow>> tables;
+  private final List<WorkloadTable<?>> tables;
   private final List<byte[]> keyPrefixes;
-  private final List<Endpoint<ListValue, CallResult>> endpoints;
+  private final List<WorkloadEndpoint<?, ?>> endpoints;
   private final Map<String, TableSpec> routingTablesByService = new HashMap<>();
-  private final IdentityHashMap<Step.Put, PutFunction> putFunctions = new IdentityHashMap<>();
+  private final IdentityHashMap<Step.Put, PutFunction<?, ?, ?>> putFunctions =
+      new IdentityHashMap<>();
 
   /** Creates a schema for keys and routing, which are the same with every codec. */
   public WorkloadSchema(Workload workload) {
@@ -45,30 +39,46 @@ public final class WorkloadSchema {
 
   public WorkloadSchema(Workload workload, WorkloadCodec codec) {
     String entryService = workload.getEntryService().name();
-    tables = workload.tables().stream().map(WorkloadSchema::createTable).toList();
+    WorkloadFormats formats =
+        codec == WorkloadCodec.DEFAULT ? new RecordFormats(workload) : new PaddedFormats();
+    tables =
+        workload.tables().stream()
+            .<WorkloadTable<?>>map(
+                spec -> new WorkloadTable<>(spec.name(), formats.createRowFormat(spec)))
+            .toList();
     workload.endpoints().stream()
         .collect(Collectors.groupingBy(EndpointSpec::service))
         .forEach(
             (service, specs) ->
                 findRoutingTable(specs)
                     .ifPresent(table -> routingTablesByService.put(service, table)));
-    keyPrefixes = tables.stream().map(table -> table.getKey().toBytes()).toList();
+    keyPrefixes = tables.stream().map(table -> table.getKey(ListValue.EMPTY).toBytes()).toList();
     endpoints =
-        workload.endpoints().stream().map(spec -> createEndpoint(spec, entryService)).toList();
+        workload.endpoints().stream()
+            .<WorkloadEndpoint<?, ?>>map(
+                spec -> createEndpoint(spec, formats, spec.service().equals(entryService)))
+            .toList();
     for (EndpointSpec endpoint : workload.endpoints()) {
       List<Step> steps = endpoint.steps().stream().flatMap(Step::streamSteps).toList();
       for (int index = 0; index < steps.size(); index++) {
         if (steps.get(index).action() instanceof Step.Put put) {
           String name = endpoint.getName() + "." + index;
           putFunctions.put(
-              put, new PutFunction(name, put, getTable(put.table()), endpoint.slotCount()));
+              put,
+              new PutFunction<>(
+                  name,
+                  put,
+                  endpoint.slotCount(),
+                  getTable(put.table()),
+                  formats.createPutArgumentFormat(),
+                  formats.createPutChangeFormat()));
         }
       }
     }
   }
 
   public int getShardIndex(TableSpec table, ListValue key, int shardCount) {
-    return Math.floorMod(getKey(table, key).getPartitionHash(), shardCount);
+    return Math.floorMod(getTable(table).getKey(key).getPartitionHash(), shardCount);
   }
 
   /** Decodes a row as the store holds it. */
@@ -76,9 +86,9 @@ public final class WorkloadSchema {
     for (int index = 0; index < tables.size(); index++) {
       byte[] prefix = keyPrefixes.get(index);
       if (Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
-        StoredRow row = tables.get(index).getCodec().decode(value);
+        StoredRow row = tables.get(index).decodeRow(value);
         return new Event.FinalRow(
-            new RowId(index, decodeKey(Key.decode(tables.get(index), key))),
+            new RowId(index, decodeKey(Key.decode(tables.get(index).table, key))),
             row.version(),
             row.value());
       }
@@ -87,30 +97,20 @@ public final class WorkloadSchema {
         "key " + Arrays.toString(key) + " is in no table of the workload");
   }
 
-  public Endpoint<ListValue, CallResult> getEndpoint(EndpointSpec spec) {
+  public WorkloadEndpoint<?, ?> getEndpoint(EndpointSpec spec) {
     return endpoints.get(spec.index());
   }
 
-  Table<StoredRow> getTable(TableSpec spec) {
+  WorkloadTable<?> getTable(TableSpec spec) {
     return tables.get(spec.index());
   }
 
-  PutFunction getPutFunction(Step.Put put) {
+  PutFunction<?, ?, ?> getPutFunction(Step.Put put) {
     return Objects.requireNonNull(putFunctions.get(put));
   }
 
-  Collection<PutFunction> getPutFunctions() {
+  Collection<PutFunction<?, ?, ?>> getPutFunctions() {
     return putFunctions.values();
-  }
-
-  /** A part that is a list becomes its JSON text. */
-  Key<StoredRow> getKey(TableSpec table, ListValue key) {
-    var parts = new Object[key.size()];
-    for (int index = 0; index < parts.length; index++) {
-      Value part = key.get(index);
-      parts[index] = part instanceof IntegerValue(long integer) ? integer : part.toString();
-    }
-    return getTable(table).getKey(parts);
   }
 
   static ListValue decodeKey(Key<?> key) {
@@ -125,28 +125,14 @@ public final class WorkloadSchema {
     return ListValue.of(values);
   }
 
-  private static Table<StoredRow> createTable(TableSpec spec) {
-    return Table.of(
-        spec.name(), new BinaryCodec<>(spec.valueBytes(), StoredRow::writeTo, StoredRow::readFrom));
-  }
-
-  private Endpoint<ListValue, CallResult> createEndpoint(EndpointSpec spec, String entryService) {
-    var argumentCodec = new ArgumentCodec(spec.argumentNames());
-    Codec<CallResult> resultCodec =
-        spec.service().equals(entryService)
-            ? new JsonResultCodec(spec.responseBytes())
-            : new BinaryCodec<>(
-                spec.responseBytes(),
-                (result, output) -> {
-                  output.writeValue(result.value());
-                  result.witness().writeTo(output);
-                },
-                input -> new CallResult(input.readValue(), Witness.readFrom(input)));
+  private WorkloadEndpoint<?, ?> createEndpoint(
+      EndpointSpec spec, WorkloadFormats formats, boolean isEntry) {
     TableSpec routingTable = routingTablesByService.get(spec.service());
-    Function<ListValue, Object> routingKey = arguments -> getRoutingKey(routingTable, arguments);
-    return spec.isWrite()
-        ? WriteEndpoint.of(spec.getName(), argumentCodec, resultCodec).withRoutingKey(routingKey)
-        : ReadEndpoint.of(spec.getName(), argumentCodec, resultCodec).withRoutingKey(routingKey);
+    return new WorkloadEndpoint<>(
+        spec,
+        formats.createRequestFormat(spec, isEntry),
+        formats.createResponseFormat(spec, isEntry),
+        arguments -> getRoutingKey(routingTable, arguments));
   }
 
   /** Returns a table whose whole key is the first argument of one of a service's read endpoints. */
@@ -169,7 +155,7 @@ public final class WorkloadSchema {
   private Object getRoutingKey(@Nullable TableSpec routingTable, ListValue arguments) {
     Value first = arguments.size() == 0 ? Value.ZERO : arguments.get(0);
     if (routingTable != null) {
-      return getKey(routingTable, ListValue.of(first));
+      return getTable(routingTable).getKey(ListValue.of(first));
     }
     return first instanceof IntegerValue(long integer) ? integer : first;
   }
