@@ -61,3 +61,10 @@ fails a whole batch of retransformations; such classes are now retransformed one
 
 The first run of the switch had no hits at all. The engine remembered its verdicts in a Caffeine cache, and the starter's own hook took
 that lookup for the application's. Both now use the cache's map view, which has no hook.
+
+## Shared objects that no field leads to
+
+A tester without declarations found wrong hits where a run obtained a shared object without reading a field: `@bean` in SpEL, a
+`@Bean` or `@Lookup` method, a repository's fragment, and a method reference as a thread-local's initializer. Each such object now
+passes the same check as a field's value. A `JdbcTemplate` on an in-process H2 database did no I/O and so had no dependency; templates
+are no longer accepted by class, but only if they lead to a data source bean.

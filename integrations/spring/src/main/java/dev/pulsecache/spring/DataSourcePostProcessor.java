@@ -20,6 +20,9 @@ import org.springframework.beans.factory.config.BeanPostProcessor;
 record DataSourcePostProcessor(
     ObjectProvider<EmbeddedNode> nodeProvider, ObjectProvider<PulseProperties> properties)
     implements BeanPostProcessor {
+  /** Marks the proxies whose statements are observed. */
+  interface ConnectionInterceptor extends MethodInterceptor {}
+
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     if (!(bean instanceof DataSource dataSource)) {
@@ -39,7 +42,7 @@ record DataSourcePostProcessor(
     var factory = new ProxyFactory(dataSource);
     // A subclass keeps the bean injectable by its class, such as HikariDataSource.
     factory.setProxyTargetClass(!Modifier.isFinal(dataSource.getClass().getModifiers()));
-    MethodInterceptor interceptor =
+    ConnectionInterceptor interceptor =
         invocation ->
             invocation.getMethod().getName().equals("getConnection")
                 ? openConnection(invocation, node, tracker)

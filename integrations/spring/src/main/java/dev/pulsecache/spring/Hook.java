@@ -154,6 +154,13 @@ enum Hook {
   BEAN_CREATION(
       "org/springframework/beans/factory/support/AbstractAutowireCapableBeanFactory doCreateBean"),
 
+  /** Has as its argument a bean that the run obtains without reading a field. */
+  BEAN_LOOKUP(
+      "org/springframework/context/expression/BeanFactoryResolver resolve",
+      "org/springframework/context/annotation/ConfigurationClassEnhancer$BeanMethodInterceptor intercept",
+      "org/springframework/beans/factory/support/CglibSubclassingInstantiationStrategy$LookupOverrideMethodInterceptor"
+          + " intercept"),
+
   /** Reads the setting that the argument names. */
   SETTING_READ(
       "java/lang/System getProperty",

@@ -78,7 +78,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   }
 
   private boolean reportsResult() {
-    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION;
+    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION || hook == Hook.BEAN_LOOKUP;
   }
 
   /** A constructor's receiver is initialized only then. */

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.determinism.ApplicationCode;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -106,6 +107,9 @@ final class HookListeners {
     if (!state.observations.isEmpty() && isRead && !state.isIoTracked) {
       state.observations.forEach(observation -> observation.recordRead(variable));
     }
+    if (isRead && state.scope.findContext() != null) {
+      checkInitializer(state.scope, variable);
+    }
     if (state.inputs != null) {
       state.inputs.recordVariable(variable, isRead);
     } else if (state.recordUse(variable) && isRead && state.task != null) {
@@ -113,6 +117,14 @@ final class HookListeners {
       if (inputs != null && state.scope.findContext() != null) {
         inputs.recordTaskVariable(variable);
       }
+    }
+  }
+
+  /** A method reference has no instrumented code that would report what it reads. */
+  private static void checkInitializer(TrackingScope scope, ThreadLocal<?> variable) {
+    Object supplier = ThreadLocals.findPendingSupplier(variable);
+    if (supplier != null && ApplicationCode.contains(supplier.getClass())) {
+      scope.getChecker().checkPart(supplier, "the initializer of a thread-local");
     }
   }
 
@@ -245,6 +257,7 @@ final class HookListeners {
           scope.filterIds.add(TracingIds.abbreviateId(String.valueOf(argument)));
         }
       }
+      case BEAN_LOOKUP -> scope.getChecker().checkPart(argument, "the bean factory");
       case BEAN_CREATION -> scope.recordVolatileInput(MissCause.createBeanCreation(argument));
       case DECLARED_CODE ->
           scope.getChecker().checkDeclaredCode(requireNonNull(receiver).getClass());

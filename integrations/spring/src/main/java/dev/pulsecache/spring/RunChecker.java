@@ -184,7 +184,8 @@ final class RunChecker implements RunListener {
     }
   }
 
-  private void checkPart(@Nullable Object part, String ownerDescription) {
+  /** Checks a shared object that the run has reached without reading a field. */
+  void checkPart(@Nullable Object part, String ownerDescription) {
     Class<?> type = part == null ? null : run.findMutableClass(part);
     if (type != null) {
       String message =

@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.aopalliance.aop.Advice;
@@ -16,9 +17,12 @@ import org.springframework.aop.aspectj.AbstractAspectJAdvice;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.scope.ScopedObject;
 import org.springframework.aop.target.AbstractBeanFactoryBasedTargetSource;
+import org.springframework.beans.BeansException;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.context.support.AbstractResourceBasedMessageSource;
 import org.springframework.context.support.DelegatingMessageSource;
+import org.springframework.data.repository.core.support.RepositoryComposition;
+import org.springframework.data.repository.core.support.RepositoryFragment;
 
 /**
  * The shared objects that Spring builds from other objects, and that no allowlist entry can accept
@@ -46,7 +50,20 @@ final class SpringObjects {
           "org.springframework.data.jdbc.repository.support.SimpleJdbcRepository",
           "org.springframework.data.jpa.repository.support.SimpleJpaRepository");
 
-  private static final String MYBATIS_HANDLER_CLASS = "org.apache.ibatis.binding.MapperProxy";
+  /** By class, the path of fields to the objects that decide which data an instance reads. */
+  private static final Map<String, String> DELEGATE_PATHS =
+      Map.of(
+          "org.apache.ibatis.binding.MapperProxy", "sqlSession",
+          "org.apache.ibatis.session.defaults.DefaultSqlSessionFactory",
+              "configuration.environment.dataSource",
+          "org.mybatis.spring.SqlSessionTemplate", "sqlSessionFactory",
+          "org.springframework.jdbc.core.JdbcTemplate", "dataSource",
+          "org.springframework.jdbc.core.namedparam.NamedParameterJdbcTemplate",
+              "classicJdbcTemplate",
+          "org.springframework.jdbc.core.simple.DefaultJdbcClient", "namedParamOps");
+
+  private static final String FRAGMENT_ADVICE_CLASS =
+      "org.springframework.data.repository.core.support.RepositoryFactorySupport$ImplementationMethodExecutionInterceptor";
 
   private SpringObjects() {}
 
@@ -57,23 +74,33 @@ final class SpringObjects {
 
   /** Returns the further objects whose state {@code object} can expose, or null if unknown. */
   static @Nullable List<Object> listDelegates(Object object) {
+    String path = DELEGATE_PATHS.get(object.getClass().getName());
+    if (path != null) {
+      Object delegate = readField(object, path);
+      return delegate == null ? null : List.of(delegate);
+    }
     return switch (object) {
       case Advised proxy -> listDelegatesOfProxy(proxy);
       case Proxy proxy -> {
         InvocationHandler handler = Proxy.getInvocationHandler(proxy);
-        if (handler.getClass().getName().equals(MYBATIS_HANDLER_CLASS)) {
-          yield listIfPresent(new DirectFieldAccessor(handler).getPropertyValue("sqlSession"));
-        }
         yield isTrackedAdvice(handler.getClass()) ? List.of() : List.of(handler);
       }
       case DelegatingMessageSource source -> listIfPresent(source.getParentMessageSource());
       // With a cache duration, it reads its files again.
       case AbstractResourceBasedMessageSource source
-          when new DirectFieldAccessor(source).getPropertyValue("cacheMillis") instanceof Long ms
-              && ms < 0 ->
+          when readField(source, "cacheMillis") instanceof Long ms && ms < 0 ->
           listIfPresent(source.getParentMessageSource());
       default -> isSqlRepository(object.getClass()) ? List.of() : null;
     };
+  }
+
+  /** Returns null if this version of the library lacks the field. */
+  private static @Nullable Object readField(Object object, String path) {
+    try {
+      return new DirectFieldAccessor(object).getPropertyValue(path);
+    } catch (BeansException _) {
+      return null;
+    }
   }
 
   private static boolean isSqlRepository(Class<?> type) {
@@ -91,7 +118,19 @@ final class SpringObjects {
     List<Object> delegates = new ArrayList<>();
     for (Advisor advisor : proxy.getAdvisors()) {
       Advice advice = advisor.getAdvice();
-      if (advice instanceof AbstractAspectJAdvice aspectAdvice) {
+      if (advice instanceof DataSourcePostProcessor.ConnectionInterceptor) {
+        return delegates; // Every statement is then tracked, or prevents the save.
+      } else if (advice.getClass().getName().equals(FRAGMENT_ADVICE_CLASS)) {
+        if (!(readField(advice, "composition") instanceof RepositoryComposition composition)) {
+          return null;
+        }
+        for (RepositoryFragment<?> fragment : composition.getFragments()) {
+          fragment
+              .getImplementation()
+              .filter(implementation -> !isTrackedAdvice(implementation.getClass()))
+              .ifPresent(delegates::add);
+        }
+      } else if (advice instanceof AbstractAspectJAdvice aspectAdvice) {
         Class<?> aspectClass = aspectAdvice.getAspectJAdviceMethod().getDeclaringClass();
         if (!isTrackedAdvice(aspectClass)) {
           delegates.add(aspectAdvice.getAspectInstanceFactory().getAspectInstance());

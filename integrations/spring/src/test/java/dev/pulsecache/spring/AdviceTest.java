@@ -22,6 +22,8 @@ import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.DelegatingIntroductionInterceptor;
 import org.springframework.http.ResponseEntity;
 import org.springframework.http.client.SimpleClientHttpRequestFactory;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.security.access.prepost.PostAuthorize;
 import org.springframework.security.access.prepost.PreAuthorize;
 import org.springframework.transaction.annotation.Transactional;
@@ -48,6 +50,11 @@ class AdviceTest {
       return 1;
     }
 
+    @PreAuthorize("@createLazyRates != null")
+    int readAfterBeanReference() {
+      return 1;
+    }
+
     int readAfterConstraint(@Past Instant time) {
       return 1;
     }
@@ -62,6 +69,11 @@ class AdviceTest {
   @RestController
   static class AdviceController {
     private static final Offer NO_OFFER = new Offer(0);
+
+    private static final ThreadLocal<Instant> START_TIME = ThreadLocal.withInitial(Instant::now);
+
+    /** Its data source is no bean, and might be a database in this process. */
+    private final JdbcTemplate plainTemplate = new JdbcTemplate(new DriverManagerDataSource());
 
     private final RuleService rules;
     private final IntSupplier introduced;
@@ -79,10 +91,19 @@ class AdviceTest {
     int readThroughAdvice(@PathVariable String kind) {
       return switch (kind) {
         case "expression" -> rules.readAfterExpression();
+        case "bean-reference" -> rules.readAfterBeanReference();
+        case "initializer" -> readStartTime();
+        case "data-source" -> plainTemplate == null ? 0 : 1;
         case "constraint" -> rules.readAfterConstraint(Instant.EPOCH);
         case "unknown" -> introduced.getAsInt();
         default -> rules.readInTransaction();
       };
+    }
+
+    private static int readStartTime() {
+      Instant time = START_TIME.get();
+      START_TIME.remove();
+      return time.isAfter(Instant.EPOCH) ? 1 : 0;
     }
 
     @PulseCacheable
@@ -108,10 +129,12 @@ class AdviceTest {
   @CsvSource({
     "expression, unlisted_call, StandardTypeLocator",
     "constraint, unlisted_call, PastValidatorForInstant",
+    "bean-reference, shared_state, ConcurrentHashMap",
+    "initializer, shared_state, initializer",
+    "data-source, shared_state, DriverManagerDataSource",
     "unknown, shared_state, DelegatingIntroductionInterceptor"
   })
-  void namesAdviceWithUntrackedInput(String kind, String reason, String className)
-      throws IOException {
+  void namesInputThatLibraryReads(String kind, String reason, String className) throws IOException {
     assertThat(readUncached(reason, back, "/advice/inner/" + kind)).isEqualTo("1");
     assertThat(explainLatestCall("readThroughAdvice")).contains(className, "pulse.trusted-calls");
   }
