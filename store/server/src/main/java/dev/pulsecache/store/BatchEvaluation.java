@@ -88,7 +88,8 @@ final class BatchEvaluation implements FunctionRunner.Task {
     if (functionName != null && context.functions().isDisabled(functionName)) {
       return FunctionFailures.describeDisabled(functionName);
     }
-    WriteReply refusal = ownership.checkWrite(write, evaluator::addLayoutRow);
+    WriteReply refusal =
+        ownership.checkWrite(write, context.getClusterVersion(), evaluator::addLayoutRow);
     return refusal == null || ownership.isRetryRequest(refusal)
         ? refusal
         : evaluator.recordReply(id, refusal);

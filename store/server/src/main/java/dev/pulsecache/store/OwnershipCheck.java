@@ -3,6 +3,9 @@ package dev.pulsecache.store;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.internal.RowStamp;
+import dev.pulsecache.api.internal.RowWriter;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.Status;
@@ -30,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses, for one term, the calls during a restore, those whose partitions the shard does not
- * serve, and those that would place a row otherwise than its table's recorded count does. Event
- * loop only.
+ * serve, those that would place a row otherwise than its table's recorded count does, and an
+ * application's puts without stamps after the finalization. Event loop only.
  */
 final class OwnershipCheck {
   private static final WriteReply RESTORING =
@@ -172,7 +175,8 @@ final class OwnershipCheck {
   }
 
   /** Returns the refusal, or null after passing on the layout rows to commit with the write. */
-  @Nullable WriteReply checkWrite(PendingWrite write, Consumer<KeyValue> layoutRows) {
+  @Nullable WriteReply checkWrite(
+      PendingWrite write, ClusterVersion clusterVersion, Consumer<KeyValue> layoutRows) {
     if (isRestoring
         && write.keys.stream().anyMatch(key -> isApplicationCall(write.extent, key.bytes()))) {
       return RESTORING;
@@ -180,6 +184,11 @@ final class OwnershipCheck {
     WriteReply refusal = checkExtent(write.extent, write.rangeVersion, true);
     if (refusal != null || !(write.extent instanceof Partition extent)) {
       return refusal;
+    }
+    if (clusterVersion.isAtLeast(ClusterVersion.V2) && hasUnstampedPut(write)) {
+      // It was sent before the finalization. The reply carries the version, so the retry has
+      // stamps.
+      return createRetryRequest();
     }
     for (RowKey key : write.keys) {
       String table = Key.decodeTableName(key.bytes());
@@ -196,6 +205,15 @@ final class OwnershipCheck {
       }
     }
     return null;
+  }
+
+  private static boolean hasUnstampedPut(PendingWrite write) {
+    return write.request.operations().stream()
+        .anyMatch(
+            operation ->
+                operation instanceof WriteOperation.Put(KeyValue row, RowWriter writer)
+                    && (writer == null || writer.stamp().equals(RowStamp.NONE))
+                    && isApplicationCall(write.extent, row.key()));
   }
 
   /** Returns whether a call may touch the range that is leaving. */

@@ -18,8 +18,10 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.store.client.KeyValue;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -173,6 +175,50 @@ final class RowStampTest extends StoreScenario {
     runWithStore(store -> store.put(OLD_OFFERS.getKey(1), OLD_OFFER));
     runWithStore(store -> store.put(OFFERS.getKey(1), OFFER));
     assertRefused(store -> store.put(OLD_OFFERS.getKey(1), OLD_OFFER), "has version 2");
+  }
+
+  @Test
+  void putsThatAreInFlightDuringFinalizationAreCheckedAndStamped() throws Exception {
+    ReleasedStoreTest.extractStore("b98583b", directory);
+    startOfferCluster(directory, 2);
+    for (int index = 0; index < ROW_COUNT; index++) {
+      var key = OLD_OFFERS.getKey(index);
+      // Opens the sessions of both instances with each shard.
+      runWithStore(store -> store.put(key, OLD_OFFER));
+      startOldPut(index).join();
+    }
+    cluster
+        .getNetwork()
+        .blockTraffic(
+            (sender, receiver) ->
+                (sender.equals(READER) && receiver.startsWith("store")) || receiver.equals(READER));
+    CompletableFuture<?> conflictingPut = startOldPut(1);
+    CompletableFuture<?> otherPut = startOldPut(2);
+
+    finalizeUpgrade();
+    runWithStore(store -> store.put(OFFERS.getKey(1), OFFER));
+    cluster.getNetwork().unblockTraffic();
+
+    assertThatThrownBy(conflictingPut::join).hasMessageContaining("has version 2");
+    otherPut.join();
+    runWithStore(store -> assertThat(store.get(OFFERS.getKey(1))).hasValue(OFFER));
+    assertRefused(store -> store.put(UNVERSIONED_OFFERS.getKey(2), OFFER), "withVersion(2)");
+  }
+
+  /** Returns once the event loop of {@code READER} has the put. */
+  private CompletableFuture<?> startOldPut(int index) {
+    var started = new CompletableFuture<Boolean>();
+    CompletableFuture<?> put =
+        cluster.evaluateAsync(
+            READER,
+            Duration.ofSeconds(30),
+            context -> {
+              var write = context.getStore().putAsync(OLD_OFFERS.getKey(index), OLD_OFFER);
+              started.complete(true);
+              return write.join();
+            });
+    started.join();
+    return put;
   }
 
   private void finalizeUpgrade() {
