@@ -70,6 +70,12 @@ final class DifferentialTest extends TrackerTestBase {
 
   @Test
   void everyAnswerEqualsTheUncachedOneWithDefaultSettings() throws SQLException {
+    compareAnswers(0, "", "ANALYZE a, b, c, d_parent, untracked");
+    assertThat(hitCount).isPositive();
+  }
+
+  @Test
+  void everyAnswerEqualsTheUncachedOneWithoutDeclaration() throws SQLException {
     // With $user in the path, the tenant's namesakes would need the declaration.
     compareAnswers(0, "SET search_path = public;", "ANALYZE a, b, c, d_parent, untracked");
     assertHitCount(0);

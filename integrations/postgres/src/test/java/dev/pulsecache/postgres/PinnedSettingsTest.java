@@ -17,13 +17,17 @@ final class PinnedSettingsTest extends TrackerTestBase {
 
   @AfterEach
   void resetConfiguration() throws SQLException {
-    setByteaOutput("hex");
+    reloadConfiguration("RESET ALL");
     executeSql(connection, "ALTER DATABASE postgres RESET ALL");
   }
 
   private void setByteaOutput(String format) throws SQLException {
+    reloadConfiguration("SET bytea_output = " + format);
+  }
+
+  private void reloadConfiguration(String change) throws SQLException {
     String loadTime = executeSql(connection, "SELECT pg_conf_load_time()");
-    executeSql(connection, "ALTER SYSTEM SET bytea_output = " + format);
+    executeSql(connection, "ALTER SYSTEM " + change);
     executeSql(connection, "SELECT pg_reload_conf()");
     waitUntil(() -> !executeSql(connection, "SELECT pg_conf_load_time()").equals(loadTime));
   }
@@ -31,10 +35,10 @@ final class PinnedSettingsTest extends TrackerTestBase {
   @Test
   void hitEqualsUncachedReadAfterReloadOfConfiguration() throws SQLException {
     int script = addQueryScript(tracker, BYTES_SQL);
-    for (String format : new String[] {"escape", "hex", "escape"}) {
+    for (int index = 0; index < 20; index++) {
       cluster.callUntilCached(READER, SCRIPT, script);
 
-      setByteaOutput(format);
+      setByteaOutput(index % 2 == 0 ? "escape" : "hex");
 
       try (Connection newSession = server.openConnection()) {
         assertThat(cluster.call(READER, SCRIPT, script))
@@ -42,6 +46,20 @@ final class PinnedSettingsTest extends TrackerTestBase {
             .isEqualTo(executeSql(newSession, BYTES_SQL));
       }
     }
+  }
+
+  /** Unlike the JDBC driver, psql and many of a sidecar's clients set no time zone. */
+  @Test
+  void sessionOfExternalClientKeepsItsTimeZoneOrIsNotCached() throws Exception {
+    assertThat(server.runPsql(SESSION_QUERY)).contains("TimeZone", "pulse postgres install");
+
+    server.runPsql("SELECT pulse.pin_settings()");
+    String session = server.runPsql(SESSION_QUERY);
+    String timeZone = server.runPsql("SHOW TimeZone");
+    reloadConfiguration("SET TimeZone = 'Pacific/Marquesas'");
+
+    assertThat(server.runPsql("SHOW TimeZone")).isEqualTo(timeZone);
+    assertThat(server.runPsql(SESSION_QUERY)).isEqualTo(session).matches("-?\\d+");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.pulsecache.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.TlsConfig;
 import java.io.File;
 import java.io.IOException;
@@ -137,18 +138,32 @@ public final class PostgresServer implements AutoCloseable {
     runProgram("pg_ctl", "stop", "--mode=immediate");
   }
 
+  /** Returns the output of {@code sql} in a new session that overrides no setting. */
+  @CanIgnoreReturnValue
+  String runPsql(String sql) throws IOException {
+    return runCommand(
+            "psql", List.of("-XAt", "-h", host, "-p", "" + port, "-U", "postgres", "-c", sql))
+        .strip();
+  }
+
   private void runProgram(String program, String... arguments) throws IOException {
+    String dataOption = "--pgdata=" + directory.resolve("data");
+    runCommand(program, Stream.concat(Stream.of(dataOption), Stream.of(arguments)).toList());
+  }
+
+  @CanIgnoreReturnValue
+  private String runCommand(String program, List<String> arguments) throws IOException {
     List<String> command =
         new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
     command.add(findProgram(program).orElse(program));
-    command.add("--pgdata=" + directory.resolve("data"));
-    command.addAll(List.of(arguments));
+    command.addAll(arguments);
     Process process =
         new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(command + " failed: " + output);
     }
+    return output;
   }
 
   /** Debian keeps the server's programs off the PATH. {@code POSTGRES_BIN} selects a version. */

@@ -74,12 +74,17 @@ final class StoreLeaseTest extends TrackerTestBase {
   }
 
   @Test
-  void dropsResultsWhenLeaseExpires() throws SQLException {
+  void dropsResultsWhenLeaseExpires() throws Exception {
     int script = addQueryScript(tracker, PRICE_SQL);
     cluster.callUntilCached(READER, SCRIPT, script);
 
     executeSql(connection, "BEGIN; SELECT pulse.advance_generation(0, 0)"); // Blocks each renewal.
-    assertDropped(script);
+    // Another incarnation may commit one lease of the callers (lease_ms) after this delay.
+    Thread.sleep(
+        Connections.queryLong(
+            connection,
+            "SELECT delay_ms - lease_ms FROM pulse.renew_lease(2, 0, 0), pulse.installation"));
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
     assertMissMessage(script, "no lease");
 
     executeSql(connection, "ROLLBACK");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.BackupManifest.ShardFile;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
@@ -59,9 +60,15 @@ final class BackupReaderTest {
       } while (random.nextBoolean());
       int listedCount = random.nextInt(map.listOwners().getLast(), MAX_SHARD_COUNT) + 1;
 
-      assertThat(readKeys(initialCount, writeShards(map, listedCount), initialCount))
-          .as("round %d", round)
-          .containsExactlyElementsOf(KEYS);
+      List<ShardFile> files = writeShards(map, listedCount);
+      List<byte[]> keys;
+      try {
+        keys = readKeys(initialCount, files, null);
+      } catch (InvalidInputException e) {
+        assertThat(e).hasMessageContaining("Pass --initial-shards");
+        keys = readKeys(initialCount, files, initialCount);
+      }
+      assertThat(keys).as("round %d", round).containsExactlyElementsOf(KEYS);
     }
   }
 
