@@ -50,7 +50,8 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
             Profile.SPRING, TrustedCalls.parse(Profile.SPRING, properties.trustedCalls()));
     var watcher = new ClusterFileWatcher(Path.of(properties.clusterFile()));
     ClusterConfig config = watcher.getConfig();
-    if (!(config.getProcess(properties.instanceId()) instanceof InstanceConfig instanceConfig)) {
+    if (!(config.getOwnProcess(properties.instanceId(), /* zoneOption= */ null)
+        instanceof InstanceConfig instanceConfig)) {
       throw new InvalidInputException(
           "pulse.instance-id: " + properties.instanceId() + " is a store replica");
     }
@@ -149,6 +150,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   public void bindTo(MeterRegistry registry) {
     registries.add(registry);
     host.bindTo(registry);
+    ProcessHost.registerZone(registry, instance);
     serviceNode.bindTo(registry);
   }
 
