@@ -45,7 +45,8 @@ class ZoneBenchTest {
                 "--zones=a,b,c",
                 "--zone-round-trip=2ms",
                 "--server-cores=3",
-                "--json=" + jsonFile, "--state-dir=" + directory.resolve("state"));
+                "--json=" + jsonFile,
+                "--state-dir=" + directory.resolve("state"));
 
     assertThat(exitStatus).isZero();
     BenchReport report = BenchReport.readJson(jsonFile);
@@ -57,7 +58,9 @@ class ZoneBenchTest {
     assertThat(report.faults().get(2).cost().lostCheckoutSeconds()).isPositive();
     assertThat(report.scored().cpuCoresByZone()).containsOnlyKeys("a", "b", "c");
     assertThat(report.scored().crossZoneByteShare()).isStrictlyBetween(0.0, 1.0);
-    assertThat(directory.resolve("state/logs/data-1.log")).content().doesNotContain("is not cached");
+    assertThat(directory.resolve("state/logs/data-1.log"))
+        .content()
+        .doesNotContain("is not cached");
     assertThat(report.check().repliesChecked()).isEqualTo(report.check().repliesReceived());
   }
 

@@ -67,6 +67,8 @@ public final class WorkloadApplication implements Application {
         HandlerEnvironment.class.getName() + ".**",
         CpuWork.class.getName() + ".*",
         TtlCache.class.getName() + ".**",
+        // The runtime reads the clock that injects faults on a handler's thread.
+        "dev.pulsecache.bench.process.**",
         WorkloadSchema.class.getName() + ".*");
     for (TableSpec table : workload.tables()) {
       registerTable(registry, table, schema.getTable(table));
