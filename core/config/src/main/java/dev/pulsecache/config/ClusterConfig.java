@@ -89,7 +89,7 @@ public record ClusterConfig(
     ProcessConfig process = getProcess(id);
     String zone =
         zoneOption != null ? zoneOption : System.getenv().getOrDefault(Zones.VARIABLE, "");
-    String source = zoneOption != null ? "--zone" : Zones.VARIABLE;
+    String source = zoneOption != null ? "--zone" : Zones.VARIABLE + " (or --zone)";
     boolean isListed = getProcesses().contains(process);
     if (zone.equals(process.zone()) || (zone.isEmpty() && (isListed || zones.isEmpty()))) {
       return process;
