@@ -51,10 +51,18 @@ final class RoleDependence {
       UNION ALL
       SELECT format('the name of the role decides whether $user in search_path selects schema %s', oid::regnamespace)
       FROM pg_catalog.pg_namespace
-      WHERE EXISTS (SELECT FROM path WHERE is_user) AND nspname !~ '^(pg_.*|public|information_schema|pulse)$'
+      WHERE EXISTS (SELECT FROM path WHERE is_user) AND nspname !~ '^(pg_.*|public)$'
         AND (nspname = current_user AND oid IN (TABLE used_schemas) OR oid IN (
-          SELECT namesake.relnamespace FROM reads JOIN pg_catalog.pg_class namesake USING (relname)
-          WHERE namesake.oid <> reads.oid AND view_owner = 0))
+            SELECT namesake.relnamespace FROM reads JOIN pg_catalog.pg_class namesake USING (relname)
+            WHERE namesake.oid <> reads.oid AND view_owner = 0)
+          -- An overload with better argument types hides even a built-in function or operator.
+          OR nspname !~ '^(information_schema|pulse)$' AND oid IN (
+            SELECT pronamespace FROM pg_catalog.pg_proc
+            UNION SELECT oprnamespace FROM pg_catalog.pg_operator
+            UNION SELECT collnamespace FROM pg_catalog.pg_collation
+            UNION SELECT cfgnamespace FROM pg_catalog.pg_ts_config
+            UNION SELECT typnamespace FROM pg_catalog.pg_type WHERE typname IN (
+              SELECT typname FROM pg_catalog.pg_type GROUP BY typname HAVING count(*) > 1)))
       LIMIT 1
       """;
 

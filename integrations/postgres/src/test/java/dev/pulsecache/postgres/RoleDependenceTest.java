@@ -31,7 +31,7 @@ final class RoleDependenceTest extends TrackerTestBase {
         """
         ALTER DATABASE postgres RESET pulse.trust_role_changes; ALTER DATABASE postgres OWNER TO postgres;
         DROP SCHEMA IF EXISTS private, reader CASCADE;
-        DROP ROLE IF EXISTS reader, staff, migrator, private;
+        DROP ROLE IF EXISTS reader, staff, migrator, private, pulse;
         CREATE ROLE staff; CREATE ROLE reader IN ROLE staff; CREATE ROLE migrator;
         CREATE SCHEMA private; CREATE VIEW offers AS TABLE prices;
         GRANT USAGE ON SCHEMA public TO reader
@@ -131,6 +131,32 @@ final class RoleDependenceTest extends TrackerTestBase {
 
     assertMissMessage(
         addQueryScript(readerTracker, "TABLE " + relation), "$user", "schema " + schema);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          private | SELECT 2 ^ 3       | CREATE OPERATOR private.^ (leftarg = int, rightarg = int, function = int4pl)
+          private | SELECT sqrt(4)     | CREATE FUNCTION private.sqrt(int) RETURNS int RETURN 7
+          private | SELECT 'a'::mood < 'b' | CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TYPE private.mood AS ENUM ('b', 'a')
+          private | SELECT 'a' < 'B' COLLATE plain | CREATE COLLATION plain (locale = 'C'); CREATE COLLATION private.plain FROM "en-x-icu"
+          private | SELECT to_tsvector('words', 'cats') | CREATE TEXT SEARCH CONFIGURATION words (copy = simple); CREATE TEXT SEARCH CONFIGURATION private.words (copy = english)
+          pulse   | SELECT count(*) FROM installation | CREATE VIEW installation AS TABLE prices; GRANT SELECT ON installation TO PUBLIC
+          """)
+  void readSeesObjectThatTheNewNameOfTheRoleSelects(String schema, String sql, String setupSql)
+      throws SQLException {
+    commitSql("GRANT USAGE ON SCHEMA private TO PUBLIC;" + setupSql);
+    int script = addQueryScript(readerTracker, sql);
+    String before = cluster.call(READER, SCRIPT, script);
+    assertMissMessage(script, "$user", "schema " + schema, DECLARATION);
+
+    executeSql(connection, "ALTER ROLE reader RENAME TO " + schema);
+    pool.setupSql = "SET ROLE " + schema;
+
+    assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(before);
   }
 
   @Test
