@@ -8,7 +8,11 @@ import dev.pulsecache.api.Derived;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
@@ -25,9 +29,30 @@ final class Fingerprints {
 
   /** Returns an odd number, which differs from {@link RowStamp#PLAIN_FINGERPRINT}. */
   static long computeFingerprint(JavaType type, boolean isJson) {
-    Stream<String> classes =
-        TypeGraph.listClasses(type).stream().map(member -> describeClass(member, isJson));
-    return hashText((isJson ? "json " : "custom ") + describeType(type) + joinSorted(classes));
+    Set<Class<?>> classes = TypeGraph.listClasses(type);
+    Function<Class<?>, String> namer = computeDigests(classes, isJson)::get;
+    return hashText(
+        (isJson ? "json " : "custom ")
+            + describeType(type, namer)
+            + joinSorted(classes.stream().map(member -> describeClass(member, isJson, namer))));
+  }
+
+  /**
+   * Returns a digest of each class and of the classes that it contains, which tells apart two
+   * classes whose fields have the same names. Within it, a class appears as the names of its
+   * fields, which ends any recursion.
+   */
+  private static Map<Class<?>, String> computeDigests(Set<Class<?>> classes, boolean isJson) {
+    Map<Class<?>, String> outlines = new HashMap<>();
+    classes.forEach(
+        type -> outlines.put(type, describeClass(type, isJson, Fingerprints::joinFieldNames)));
+    Map<Class<?>, String> digests = new HashMap<>();
+    for (Class<?> type : classes) {
+      Set<Class<?>> members = TypeGraph.listClasses(CanonicalJson.MAPPER.constructType(type));
+      String text = outlines.get(type) + joinSorted(members.stream().map(outlines::get));
+      digests.put(type, Long.toString(hashText(text)));
+    }
+    return digests;
   }
 
   /** Returns a fingerprint that depends on {@code first} and on the set {@code others}. */
@@ -39,7 +64,8 @@ final class Fingerprints {
     return Hashing.xxh3_64().hashBytesToLong(text.getBytes(UTF_8)) | 1;
   }
 
-  private static String describeClass(Class<?> type, boolean isJson) {
+  private static String describeClass(
+      Class<?> type, boolean isJson, Function<Class<?>, String> namer) {
     if (type.isEnum()) {
       return joinSorted(
           Stream.of(type.getDeclaredFields()).filter(Field::isEnumConstant).map(Field::getName));
@@ -52,7 +78,7 @@ final class Fingerprints {
                     field ->
                         field.getName()
                             + ":"
-                            + describeType(ComparedField.resolveType(field, javaType))));
+                            + describeType(ComparedField.resolveType(field, javaType), namer)));
     return isJson
         ? fields
             + joinSorted(
@@ -62,21 +88,25 @@ final class Fingerprints {
         : fields;
   }
 
-  /** An application's class appears as the names of its fields, which ends any recursion. */
-  private static String describeType(JavaType type) {
+  /** {@code namer} returns the text that stands for an application's class. */
+  private static String describeType(JavaType type, Function<Class<?>, String> namer) {
     Class<?> rawClass = type.getRawClass();
     if (type.isArrayType()) {
-      return describeType(type.getContentType()) + "[]";
+      return describeType(type.getContentType(), namer) + "[]";
     }
     String name;
     if (TypeGraph.isApplicationClass(rawClass)) {
-      name = joinSorted(listStateFields(rawClass).stream().map(Field::getName));
+      name = namer.apply(rawClass);
     } else {
       name = ComparedField.isJdkClass(rawClass) ? rawClass.getName() : "JsonNode";
     }
     return type.getBindings().getTypeParameters().stream()
-        .map(Fingerprints::describeType)
+        .map(parameter -> describeType(parameter, namer))
         .collect(joining(",", name + "<", ">"));
+  }
+
+  private static String joinFieldNames(Class<?> type) {
+    return joinSorted(listStateFields(type).stream().map(Field::getName));
   }
 
   /** Returns the fields that a codec is assumed to encode. */

@@ -52,14 +52,14 @@ final class PlainScalars {
           LocalDate.class,
           LocalTime.class,
           LocalDateTime.class,
-          OffsetDateTime.class,
-          byte[].class);
+          OffsetDateTime.class);
 
   private static final Map<String, Class<?>> CLASSES_BY_NAME =
       Stream.concat(
               LOSSLESS_CLASSES.stream(),
               Stream.of(
                   String.class,
+                  byte[].class,
                   Character.class,
                   BigDecimal.class,
                   URI.class,
@@ -96,6 +96,8 @@ final class PlainScalars {
     return switch (value) {
       case String text -> !hasUnpairedSurrogate(text);
       case Enum<?> _ -> true;
+      // All empty arrays decode as one object, which a set would hold once.
+      case byte[] bytes -> bytes.length > 0;
       case BigDecimal number ->
           number.getClass() == BigDecimal.class
               && Math.abs((long) number.scale()) <= MAX_DECIMAL_SCALE;

@@ -22,13 +22,15 @@ import tools.jackson.core.JsonToken;
  * is how the store notices that another version has changed the type of a field: a writer must be
  * able to hold the stored value of each field that it declares.
  *
- * <p>A type is described as the simple name of one of the {@link PlainScalars}, as {@code [} and
- * the type of the elements, or as {@code #} and an index in {@code records}. The prefix {@code !}
- * marks a primitive, which cannot hold null.
+ * <p>A type is described as the simple name of one of the {@link PlainScalars}, as {@code Enum}, as
+ * {@code [} and the type of the elements, or as {@code #} and an index in {@code records}. The
+ * prefix {@code !} marks a primitive, which cannot hold null.
  *
  * @param records for each record, the types of its components by name
  */
 record RowShape(String root, List<Map<String, String>> records) {
+  private static final String ENUM = "Enum";
+
   /** The JSON of these common classes is their {@code toString}, which is faster than Jackson. */
   private static final Map<Class<?>, Function<String, ?>> PARSERS =
       Map.of(
@@ -56,7 +58,7 @@ record RowShape(String root, List<Map<String, String>> records) {
   /** Appends a record that {@code types} lacks. */
   private static String describeType(PlainType type, List<PlainType.RecordOf> types) {
     return switch (type) {
-      case PlainType.Scalar(Class<?> scalar) -> scalar.isEnum() ? "String" : scalar.getSimpleName();
+      case PlainType.Scalar(Class<?> scalar) -> scalar.isEnum() ? ENUM : scalar.getSimpleName();
       case PlainType.OptionalOf(PlainType content) -> describeType(content, types);
       case PlainType.CollectionOf(PlainType element, _) -> "[" + describeType(element, types);
       case PlainType.MapOf _ -> throw new IllegalArgumentException("a map has no row shape");
@@ -124,9 +126,22 @@ record RowShape(String root, List<Map<String, String>> records) {
     return mismatch;
   }
 
+  /**
+   * A name decodes exactly or not at all. Jackson would trim any other string, and read it as null
+   * or as an ordinal.
+   */
+  private static boolean isConstantName(String text) {
+    return !text.isEmpty()
+        && Character.isJavaIdentifierStart(text.codePointAt(0))
+        && text.equals(text.trim());
+  }
+
   /** Returns whether decoding the current token as {@code type} and encoding it preserves it. */
   private static boolean holdsScalar(String type, JsonParser parser) {
     JsonToken token = parser.currentToken();
+    if (type.equals(ENUM)) {
+      return token == JsonToken.VALUE_STRING && isConstantName(requireNonNull(parser.getString()));
+    }
     Class<?> scalarClass = PlainScalars.findClass(type);
     if (scalarClass == null || !token.isScalarValue()) {
       return false;

@@ -156,6 +156,18 @@ class PlainTypeTest {
         .withMessageContaining(".bySku");
   }
 
+  record Attachments(Set<byte[]> contents) {}
+
+  /** Jackson decodes every empty array as the same object. */
+  @Test
+  void refusesSetOfEmptyArrays() {
+    var value = new Attachments(Set.of(new byte[0], new byte[] {}));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Codec.json(Attachments.class).encode(value))
+        .withMessageContaining(".contents");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"\ud83d", "\ude00", "\ud83dx", "\ude00\ud83d", "\ud83d\ud83d\ude00"})
   void decodesAndComparesUnpairedSurrogate(String text) {
@@ -200,7 +212,7 @@ class PlainTypeTest {
             OffsetDateTime.MIN,
             OffsetDateTime.MAX,
             Currency.getInstance("EUR"),
-            new byte[0])
+            new byte[1])
         .forEach(PlainTypeTest::assertLossless);
     var random = new Random(1);
     for (int index = 0; index < 2000; index++) {

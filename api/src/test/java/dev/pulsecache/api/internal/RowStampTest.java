@@ -383,10 +383,10 @@ class RowStampTest {
   void fingerprintDependsOnNoNameOfAClassAndNoOrder() {
     assertThat(getFingerprint(createJsonWriter(new Basket(null, null))))
         .isEqualTo(getFingerprint(createJsonWriter(new RenamedBasket(null, null))))
-        .isEqualTo(7631016819183504189L);
+        .isEqualTo(-717660444453270533L);
     assertThat(getFingerprint(new Writer<>(Table.of("rows", new ProductCodec()), null)))
         .isEqualTo(getFingerprint(createCustomWriter(new Product("", ""))))
-        .isEqualTo(-8157992659529569467L);
+        .isEqualTo(2996011480709354779L);
     assertThat(getFingerprint(new Writer<>(Table.of("rows", Codec.bytes()), null)))
         .isEqualTo(-1527580586227942727L);
   }
