@@ -20,6 +20,9 @@ import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.context.EmbeddedValueResolverAware;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
+import org.springframework.core.env.PropertyResolver;
+import org.springframework.core.env.PropertySourcesPropertyResolver;
+import org.springframework.core.env.StandardEnvironment;
 import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.util.StringValueResolver;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -34,6 +37,8 @@ class IndirectReadTest {
     @Lazy @Autowired private Environment lazyEnvironment;
     @Autowired private Environment environment;
     private StringValueResolver resolver;
+    private final PropertyResolver sourcesResolver =
+        new PropertySourcesPropertyResolver(new StandardEnvironment().getPropertySources());
 
     @Override
     public void setEmbeddedValueResolver(StringValueResolver resolver) {
@@ -52,6 +57,7 @@ class IndirectReadTest {
         case "direct" -> environment.getProperty(name);
         case "lazy" -> lazyEnvironment.getProperty(name);
         case "resolver" -> resolver.resolveStringValue("${" + name + "}");
+        case "sources" -> sourcesResolver.getProperty(name);
         case "expression" ->
             new SpelExpressionParser()
                 .parseExpression("getProperty('" + name + "')")
@@ -85,7 +91,7 @@ class IndirectReadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"resolver", "expression", "reflection"})
+  @ValueSource(strings = {"resolver", "sources", "expression", "reflection"})
   void doesNotCachePropertyThatUnlistedCallReads(String kind) {
     for (String value : List.of("1", "2")) {
       System.setProperty("indirect." + kind, value);
