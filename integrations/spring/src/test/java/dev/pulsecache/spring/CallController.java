@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -63,6 +64,7 @@ class CallController {
     String getBody();
   }
 
+  private final Duration requestTimeout = TestServices.cluster.getConfig().requestTimeout();
   private final RestClient client;
   private final WebClient webClient;
   private final FeignBack feignBack;
@@ -143,11 +145,11 @@ class CallController {
         yield "length " + response.getHeaders().getContentLength();
       }
       case "slow" -> {
-        Thread.sleep(TestServices.cluster.getConfig().requestTimeout());
+        Thread.sleep(requestTimeout);
         yield readBody("http://back/price?uncached");
       }
       case "spanning" -> {
-        Thread.sleep(TestServices.cluster.getConfig().requestTimeout().minusMillis(2700));
+        Thread.sleep(requestTimeout.minusMillis(2700));
         yield readBody("http://back/delayed?delayMs=3000");
       }
       case "service-token" ->

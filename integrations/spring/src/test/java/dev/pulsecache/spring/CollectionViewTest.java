@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import static dev.pulsecache.spring.Requests.readUncached;
+import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +16,12 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +115,22 @@ class CollectionViewTest {
 
       assertThat(readUncached("shared_state", back, "/collection-view/" + kind))
           .isEqualTo(view.toString());
+    }
+  }
+
+  @Test
+  void cachesLargeListOnlyIfEveryElementIsImmutable() {
+    List<Object> elements = new ArrayList<>(Collections.nCopies(1000, "text"));
+    back.getBean(ViewController.class).setView(List.copyOf(elements));
+    assertThat(waitForHit(back, "/collection-view/large")).isEqualTo(elements.toString());
+
+    elements.add(list);
+    back.getBean(ViewController.class).setView(List.copyOf(elements));
+
+    for (int value = 1; value <= 2; value++) {
+      list.add(value);
+      assertThat(readUncached("shared_state", back, "/collection-view/large"))
+          .isEqualTo(elements.toString());
     }
   }
 }

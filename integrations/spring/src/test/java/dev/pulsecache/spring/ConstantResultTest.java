@@ -2,11 +2,11 @@ package dev.pulsecache.spring;
 
 import static dev.pulsecache.spring.Requests.explainLatestCall;
 import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.Requests.waitForJavaHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -150,11 +150,6 @@ class ConstantResultTest {
 
   @Test
   void cachesPrimitiveResult() {
-    StoreCluster.waitUntil(
-        () -> {
-          int initialRunCount = runCount.get();
-          assertThat(getService().countPlans()).isEqualTo(300);
-          return runCount.get() == initialRunCount;
-        });
+    waitForJavaHit(runCount, () -> assertThat(getService().countPlans()).isEqualTo(300));
   }
 }

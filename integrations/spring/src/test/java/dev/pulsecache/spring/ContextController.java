@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.Response;
@@ -52,6 +53,7 @@ import org.springframework.web.context.annotation.RequestScope;
 @RestController
 class ContextController {
   static final ThreadLocal<String> TENANT = new ThreadLocal<>();
+  static final AtomicInteger initialRunCount = new AtomicInteger();
 
   private static final ThreadLocal<String> REFERENCED_TENANT = new ThreadLocal<>();
   private static final ThreadLocal<String> REFLECTED_TENANT = new ThreadLocal<>();
@@ -167,6 +169,13 @@ class ContextController {
   @GetMapping("/tenant/thread-local")
   String getTenantFromThreadLocal() {
     return "tenant " + TENANT.get();
+  }
+
+  /** Java code gets hits only for a primitive result. */
+  @PulseCacheable
+  char getTenantInitial() {
+    initialRunCount.incrementAndGet();
+    return TENANT.get().charAt(0);
   }
 
   @PulseCacheable

@@ -6,6 +6,7 @@ import static dev.pulsecache.spring.Requests.isHit;
 import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.Requests.waitForJavaHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,6 +90,9 @@ class ContextTest {
       ContextController.TENANT.set(tenant);
       try {
         assertThat(controller.getTenantFromThreadLocal()).isEqualTo("tenant " + tenant);
+        waitForJavaHit(
+            ContextController.initialRunCount,
+            () -> assertThat(controller.getTenantInitial()).isEqualTo(tenant.charAt(0)));
       } finally {
         ContextController.TENANT.remove();
       }

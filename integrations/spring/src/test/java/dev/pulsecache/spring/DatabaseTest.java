@@ -6,6 +6,7 @@ import static dev.pulsecache.spring.Requests.isHit;
 import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.Requests.waitForJavaHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
 import static dev.pulsecache.spring.TestServices.server;
@@ -97,10 +98,14 @@ class DatabaseTest {
         () -> {
           assertThat(waitForHit(back, "/price")).isEqualTo("100");
           assertThat(prices.getPrice()).isEqualTo("666");
+          assertThat(prices.getCents()).isEqualTo(666);
           throw new IllegalStateException("roll back");
         };
     assertThat(prices.getPrice()).isEqualTo("100");
+    waitForJavaHit(
+        PriceController.centsRunCount, () -> assertThat(prices.getCents()).isEqualTo(100));
     assertThatThrownBy(() -> prices.setPrice(666, readAndFail)).hasMessage("roll back");
+    assertThat(prices.getCents()).isEqualTo(100);
     assertThat(getBody(back, "/price")).isEqualTo("100");
     assertThat(prices.getPrice()).isEqualTo("100");
   }

@@ -176,6 +176,7 @@ class FrameworkHolderTest {
             case "flux" -> cachedFlux.blockFirst();
             case "signal" -> signal.asMono().thenReturn(2).or(Mono.just(1)).block();
             case "sink" -> sink.asFlux().blockFirst();
+            case "own-cached-mono" -> Mono.fromSupplier(() -> 1).cache().block();
             default -> Mono.fromSupplier(() -> 1).block();
           };
       return Map.of("cents", cents);
@@ -197,6 +198,12 @@ class FrameworkHolderTest {
   @ValueSource(strings = {"mono", "flux", "sink", "signal"})
   void doesNotCacheValueOfSharedPublisher(String kind) {
     assertThat(readUncached("shared_state", back, "/holder/" + kind)).isEqualTo("{\"cents\":1}");
+  }
+
+  @Test
+  void doesNotCacheUnlistedOperatorOfOwnPublisher() {
+    assertThat(readUncached("unlisted_call", back, "/holder/own-cached-mono"))
+        .isEqualTo("{\"cents\":1}");
   }
 
   @ParameterizedTest

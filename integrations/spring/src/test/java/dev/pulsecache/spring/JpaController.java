@@ -26,6 +26,7 @@ import org.springframework.data.domain.Page;
 import org.springframework.data.domain.Pageable;
 import org.springframework.data.jpa.repository.JpaRepository;
 import org.springframework.http.ResponseEntity;
+import org.springframework.security.access.prepost.PostAuthorize;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
@@ -139,6 +140,13 @@ class JpaController {
   @GetMapping("/owners")
   Page<String> listOwners(Pageable pageable) {
     return owners.findAll(pageable).map(owner -> owner.name);
+  }
+
+  @PulseCacheable
+  @PostAuthorize("returnObject != null")
+  @GetMapping("/owners/{id}/authorized")
+  Owner getAuthorizedOwner(@PathVariable int id) {
+    return owners.findById(id).orElseThrow();
   }
 
   @PulseCacheable

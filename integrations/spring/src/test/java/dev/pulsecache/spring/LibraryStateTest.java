@@ -149,6 +149,7 @@ class LibraryStateTest {
     Object readLibraryValue(@PathVariable String kind) {
       return switch (kind) {
         case "system-property" -> System.getProperty(NAME);
+        case "integer-property" -> Integer.getInteger(NAME);
         case "environment" -> environment.getProperty("value");
         case "servlet-context" -> servletContext.getAttribute(NAME);
         case "multimap" -> multimap.asMap();
@@ -243,7 +244,14 @@ class LibraryStateTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"system-property", "environment", "placeholder", "prototype", "public-field"})
+      strings = {
+        "system-property",
+        "integer-property",
+        "environment",
+        "placeholder",
+        "prototype",
+        "public-field"
+      })
   void hitsUntilStateChanges(String kind) {
     String path = "/library/state/" + kind;
     for (int value = 1; value <= 2; value++) {

@@ -5,6 +5,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.context.annotation.Bean;
@@ -23,6 +24,7 @@ import org.springframework.web.bind.annotation.RestController;
 @RestController
 class PriceController {
   private static final String QUERY = "SELECT cents FROM prices WHERE id = 1";
+  static final AtomicInteger centsRunCount = new AtomicInteger();
 
   private final JdbcClient jdbc;
   private final AsyncTaskExecutor executor;
@@ -62,6 +64,13 @@ class PriceController {
   @GetMapping({"/price", "/secured/price"})
   String getPrice() {
     return queryPrice();
+  }
+
+  /** Java code gets hits only for a primitive result. */
+  @PulseCacheable
+  int getCents() {
+    centsRunCount.incrementAndGet();
+    return Integer.parseInt(queryPrice());
   }
 
   @PulseCacheable

@@ -11,6 +11,7 @@ import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.awaitility.Awaitility;
 import org.springframework.context.ApplicationContext;
@@ -47,6 +48,19 @@ final class Requests {
 
   static String waitForHit(ApplicationContext service, String target, String... headers) {
     return waitForStatus("pulse; hit", service, target, headers).getBody();
+  }
+
+  /** Repeats {@code call} on this thread until it leaves {@code runCount} unchanged. */
+  static void waitForJavaHit(AtomicInteger runCount, Runnable call) {
+    Awaitility.await()
+        .atMost(StoreCluster.TIMEOUT)
+        .pollInSameThread()
+        .until(
+            () -> {
+              int initialRunCount = runCount.get();
+              call.run();
+              return runCount.get() == initialRunCount;
+            });
   }
 
   static ResponseEntity<String> waitForStatus(

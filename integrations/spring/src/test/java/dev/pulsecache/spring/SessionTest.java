@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import static dev.pulsecache.spring.Requests.getBody;
+import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
@@ -36,10 +37,11 @@ class SessionTest {
       return List.of(entities.find(JpaController.City.class, id));
     }
 
+    /** Java code gets hits only for a primitive result. */
     @PulseCacheable
-    String enableFilter() {
+    boolean enableFilter() {
       entities.unwrap(Session.class).enableFilter("language").setParameter("code", "de");
-      return "enabled";
+      return true;
     }
 
     /** Loads an entity when the security context is first read. */
@@ -97,7 +99,13 @@ class SessionTest {
   }
 
   @Test
+  void givesAdviceTheManagedEntityOnEveryCall() {
+    assertThat(readUncached("managed_entity", back, "/owners/3/authorized")).contains("Owner 3");
+  }
+
+  @Test
   void enablesFilterOnEveryCall() {
+    readUncached("side_effect", back, "/session/filter", "Jpa-Tenant", "a");
     for (int index = 0; index < 5; index++) {
       assertThat(getBody(back, "/session/filter", "Jpa-Tenant", "a")).isEqualTo("[\"a-de\"]");
     }

@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.Requests.explainLatestCall;
+import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,6 +78,8 @@ class ThreadKeyTest {
             .isEqualTo('-');
       }
     }
+    assertThat(readUncached("shared_state", back, "/thread-key/" + kind)).contains("-");
+    assertThat(explainLatestCall("getTenant")).contains("tenantsByThread");
   }
 
   @Test
