@@ -29,7 +29,7 @@ addresses that the replicas give for each other. The addresses expose a clone. B
 two handshakes, so no negotiation is needed. Frames stay queued meanwhile, so a first call through proxies does not fail.
 
 My first version completed the lookup on any two replicas with one id. With a clone at one reused replica address, that pair mixed both
-deployments' addresses, and matched either. A pair that agrees on the third replica's address now wins, and another pair is used only after 0.5 s.
+deployments' addresses, and matched either. My second preferred a pair that agrees on the third replica's address, but [still used another](bugs/identity-mixes-two-deployments.md) after 0.5 s. Now only an agreeing pair or all three replicas count.
 
 ## Result and cost
 

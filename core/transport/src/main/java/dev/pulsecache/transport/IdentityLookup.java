@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +16,10 @@ public final class IdentityLookup {
   /** An identity is reused for this long, so that many links share one lookup. */
   private static final long REUSE_DURATION_NS = 500_000_000;
 
-  /** After this time, a lookup returns the best identity that it has. */
+  /** After this time, a lookup returns the last identity, if there is one. */
   private static final long FALLBACK_DELAY_NS = 500_000_000;
+
+  private static final int REPLICA_COUNT = 3;
 
   private final IoLoop loop;
   private final ChannelFactory channelFactory;
@@ -30,7 +31,7 @@ public final class IdentityLookup {
     this.channelFactory = channelFactory;
   }
 
-  /** Returns a future that completes on the loop, and fails if no two replicas ever answered. */
+  /** Returns a future that completes on the loop, and fails if no two replicas ever agreed. */
   public CompletableFuture<DeploymentIdentity> fetchIdentity() {
     if (round == null || !round.isReusable()) {
       round = new Round();
@@ -43,8 +44,7 @@ public final class IdentityLookup {
     final CompletableFuture<DeploymentIdentity> identity = new CompletableFuture<>();
     private final List<Handshake> answers = new ArrayList<>();
     private final long startNs = System.nanoTime();
-    private boolean acceptsFallback;
-    private boolean hasAgreement;
+    private boolean hasIdentity;
 
     boolean isReusable() {
       return !identity.isDone()
@@ -71,41 +71,50 @@ public final class IdentityLookup {
                       }
                     }));
       }
-      loop.schedule(this::acceptFallback, FALLBACK_DELAY_NS);
+      loop.schedule(this::reuseLastIdentity, FALLBACK_DELAY_NS);
       CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
           .whenComplete(
               (_, _) -> {
-                acceptFallback();
+                reuseLastIdentity();
                 identity.completeExceptionally(
-                    new IOException("no two replicas of shard 0 answer with the same store id"));
+                    new IOException(
+                        "no two replicas of shard 0 answer with the same store id and addresses"));
               });
     }
 
     /**
-     * Two replicas that give the third the same address are of one deployment. Others with one
-     * store id are a fallback: they may have proxies between them, or one may run on copied disks.
+     * Two replicas that give the third the same address are of one deployment. With proxies between
+     * them, no two agree, and all three must answer: of two, one may run on copied disks.
      */
     private void addAnswer(Handshake answer) {
-      for (Handshake other : answers) {
-        if (!hasAgreement && answer.storeId() == other.storeId()) {
-          lastIdentity =
-              new DeploymentIdentity(
-                  answer.storeId(),
-                  Stream.of(answer, other)
-                      .flatMap(replica -> replica.shardPeers().stream())
-                      .distinct()
-                      .toList());
-          hasAgreement = !Collections.disjoint(answer.shardPeers(), other.shardPeers());
-          if (acceptsFallback || hasAgreement) {
-            identity.complete(lastIdentity);
-          }
+      answers.add(answer);
+      List<Handshake> sameStore =
+          answers.stream().filter(other -> other.storeId() == answer.storeId()).toList();
+      for (Handshake other : sameStore.subList(0, sameStore.size() - 1)) {
+        if (!Collections.disjoint(answer.shardPeers(), other.shardPeers())) {
+          acceptAnswers(List.of(answer, other));
         }
       }
-      answers.add(answer);
+      if (sameStore.size() == REPLICA_COUNT) {
+        acceptAnswers(sameStore);
+      }
     }
 
-    private void acceptFallback() {
-      acceptsFallback = true;
+    private void acceptAnswers(List<Handshake> replicas) {
+      if (!hasIdentity) {
+        hasIdentity = true;
+        lastIdentity =
+            new DeploymentIdentity(
+                replicas.getFirst().storeId(),
+                replicas.stream()
+                    .flatMap(replica -> replica.shardPeers().stream())
+                    .distinct()
+                    .toList());
+        identity.complete(lastIdentity);
+      }
+    }
+
+    private void reuseLastIdentity() {
       if (lastIdentity != null) {
         identity.complete(lastIdentity);
       }

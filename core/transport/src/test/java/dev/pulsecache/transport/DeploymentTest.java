@@ -56,6 +56,31 @@ class DeploymentTest {
   }
 
   @Test
+  void refusesACopyOfTheStoreThatHasTakenOneAddressWhileASecondReplicaIsDown() throws Exception {
+    List<TestProcess> own = startStore(1);
+    List<String> ownAddresses = listAddresses(own);
+    List<String> copy = listAddresses(startStore(1));
+    stopStore(own.subList(0, 2));
+
+    assertRefused(
+        startInstance(List.of(copy.get(0), ownAddresses.get(1), ownAddresses.get(2))),
+        startInstance(copy));
+  }
+
+  @Test
+  void linksInstancesOfAStoreWhoseReplicasHaveProxiesBetweenThem() throws Exception {
+    List<TestProcess> store = startStore(1);
+    for (int index = 0; index < 3; index++) {
+      TestProcess replica = store.get(index);
+      var proxy = new InetSocketAddress(replica.address.getAddress(), index + 1);
+      var peers = Map.of("store-" + (index + 1) % 3, proxy, "store-" + (index + 2) % 3, proxy);
+      replica.loop.runUnlessStopped(() -> replica.transport.setShardPeers(peers));
+    }
+
+    assertLinked(startInstance(listAddresses(store)), startInstance(addAddresses(store)));
+  }
+
+  @Test
   void refusesAnInstanceWithOtherAddressesWhileTheStoreIsDown() throws Exception {
     assertRefused(
         startInstance(stopStore(startStore(1))), startInstance(listAddresses(startStore(2))));
