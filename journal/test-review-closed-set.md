@@ -26,5 +26,5 @@ None was a fault of the product: every restored test passes.
 One guess was wrong: a test had replaced `Integer.getInteger` by `System.getProperty`, which suggested that the former is now a miss. It still
 hits, and a change of the property drops the result.
 
-The comparison of reasons covered only Spring. The tests of the runtime, the store and PostgreSQL register their handlers without the checks, so the
-closed set does not affect them.
+The comparison of reasons covered only Spring. Most tests of the runtime, the store and PostgreSQL register their handlers without the checks, so
+the closed set does not affect them. That left no test in the build of a checked handler that queries PostgreSQL; `CheckedHandlerTest` is now one.

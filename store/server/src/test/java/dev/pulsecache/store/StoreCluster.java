@@ -89,7 +89,22 @@ public final class StoreCluster implements AutoCloseable {
       Map<String, Integer> instanceCounts,
       Map<String, ?> settings,
       Application application) {
-    registry = ApplicationRegistry.load(application, Map.of());
+    this(
+        directory,
+        shardCount,
+        instanceCounts,
+        settings,
+        ApplicationRegistry.load(application, Map.of()));
+  }
+
+  /** With a checked {@code registry}, only handlers that stay within the allowlist are cached. */
+  public StoreCluster(
+      Path directory,
+      int shardCount,
+      Map<String, Integer> instanceCounts,
+      Map<String, ?> settings,
+      ApplicationRegistry registry) {
+    this.registry = registry;
     Map<String, Object> services = new HashMap<>();
     instanceCounts.forEach(
         (name, count) -> services.put(name, Map.of("instances", describeProcesses(name, count))));
