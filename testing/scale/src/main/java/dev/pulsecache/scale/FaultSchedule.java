@@ -40,7 +40,11 @@ final class FaultSchedule {
               ? Math.round(fault.durationS().getAsDouble() * 1e9)
               : scaled.toSimulatedNs(Math.max(0, cluster.workload.durationS() - fault.atS()));
       long startNs = scaled.toSimulatedNs(fault.atS());
-      double endS = scaled.toScheduleNs(startNs + durationNs) / 1e9;
+      // A cache drop has nothing to undo.
+      double endS =
+          fault.target() instanceof Fault.AllCaches
+              ? fault.atS()
+              : scaled.toScheduleNs(startNs + durationNs) / 1e9;
       cluster.simulation.scheduleAction(
           () -> {
             schedule.outcomes.add(
