@@ -37,6 +37,7 @@ class AllowlistTest {
         "java/util/Date <init> (J)V",
         "java/time/Instant now (Ljava/time/Clock;)Ljava/time/Instant;",
         "java/util/Random <init> (J)V",
+        "java/sql/Connection setSchema (Ljava/lang/String;)V",
         "java/util/Currency getCurrencyCode ()Ljava/lang/String;",
         "java/lang/StringBuilder length ()I",
         "java/util/LinkedHashMap get (Ljava/lang/Object;)Ljava/lang/Object;",
