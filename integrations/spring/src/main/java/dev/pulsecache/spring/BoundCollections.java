@@ -22,6 +22,12 @@ final class BoundCollections {
 
   private BoundCollections() {}
 
+  /**
+   * Initializes this class. Call it before any run, in which creating the map view would count as a
+   * {@link Hook#CACHE_READ} of the application.
+   */
+  static void initializeClass() {}
+
   /** Tracks the collections and the application's objects that Spring has bound to {@code bean}. */
   static void addProperties(Object bean) {
     String name = "a collection in " + bean.getClass().getName();

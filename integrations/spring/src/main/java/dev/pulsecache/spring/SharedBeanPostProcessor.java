@@ -24,6 +24,7 @@ final class SharedBeanPostProcessor implements BeanPostProcessor, PriorityOrdere
 
   SharedBeanPostProcessor(ConfigurableListableBeanFactory beanFactory) {
     this.beanFactory = beanFactory;
+    BoundCollections.initializeClass();
   }
 
   /** Returns the scope of a bean, or null if all requests share one instance. */

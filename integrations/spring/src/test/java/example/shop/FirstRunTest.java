@@ -1,0 +1,97 @@
+package example.shop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.spring.PulseCacheable;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.security.config.annotation.web.builders.HttpSecurity;
+import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.RestClient;
+
+/**
+ * Starts a JVM, because the starter's classes are initialized only once. In a package of Pulse
+ * Cache, the starter's own properties would count as the application's.
+ */
+class FirstRunTest {
+  @RestController
+  static class Catalog {
+    private final List<Integer> prices = List.of(100);
+
+    @PulseCacheable
+    @GetMapping("/price")
+    public int getPrice() {
+      return prices.getFirst();
+    }
+  }
+
+  /** Has no {@code @ConfigurationProperties} bean of its own. */
+  @EnableAutoConfiguration
+  @Import(Catalog.class)
+  static class Shop {
+    @Bean
+    SecurityFilterChain createFilterChain(HttpSecurity http) {
+      return http.build();
+    }
+
+    static void main(String[] arguments) {
+      try (var context = SpringApplication.run(Shop.class, arguments)) {
+        String url = "http://127.0.0.1:${local.server.port}/price";
+        var response =
+            RestClient.create()
+                .get()
+                .uri(context.getEnvironment().resolvePlaceholders(url))
+                .retrieve()
+                .toBodilessEntity();
+        System.out.println(response.getHeaders().getFirst("Cache-Status"));
+      }
+    }
+  }
+
+  @Test
+  void storesResultOfFirstRun(@TempDir Path directory) throws Exception {
+    Path clusterFile = directory.resolve("cluster.yaml");
+    try (var link = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var admin = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Files.writeString(
+          clusterFile,
+          """
+          services: {shop: {instances: [{id: shop-0, link: "127.0.0.1:%d", admin: "127.0.0.1:%d"}]}}
+          store: {shards: 0}
+          """
+              .formatted(link.getLocalPort(), admin.getLocalPort()));
+    }
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+EnableDynamicAgentLoading",
+                "-XX:TieredStopAtLevel=1",
+                "--class-path",
+                System.getProperty("java.class.path"),
+                Shop.class.getName(),
+                "--server.port=0",
+                "--server.address=127.0.0.1",
+                "--pulse.cluster-file=" + clusterFile,
+                "--pulse.instance-id=shop-0",
+                "--spring.autoconfigure.exclude="
+                    + "org.springframework.boot.jdbc.autoconfigure.DataSourceAutoConfiguration")
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(process.waitFor()).as(output).isZero();
+    assertThat(output).contains("pulse; fwd=miss; stored");
+  }
+}
