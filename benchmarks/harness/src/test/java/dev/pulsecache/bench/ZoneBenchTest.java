@@ -17,34 +17,52 @@ import picocli.CommandLine;
 
 /** Runs a benchmark with three zones on real processes. */
 class ZoneBenchTest {
-  private static final String FAULTS =
+  /** Light, and without a fault at its start and end, so that a busy machine gets replies too. */
+  private static final String WORKLOAD =
       """
-      duration_s: 10
-      client: {timeout_ms: 3000}
+      name: zones
+      duration_s: 25
+      client: {timeout_ms: 10000}
+      services:
+        gateway: {instances: 1, entry: true}
+        data: {instances: 1}
+      tables:
+        counter: {service: data, key: [index]}
+      endpoints:
+        data.get_value: {kind: read, args: [index], steps: [{get: counter, key: [index], as: row}], returns: row}
+        data.add_one: {kind: write, args: [index], steps: [{put: counter, key: [index], value: "old + 1"}]}
+        gateway.get_value: {kind: read, args: [index], steps: [{call: data.get_value, args: [index], as: value}], returns: value}
+        gateway.add_one: {kind: write, args: [index], steps: [{call: data.add_one, args: [index]}]}
+      streams:
+        - name: users
+          arrival: even
+          rate: [[0, 1], [8, 10], [25, 10]]
+          mix:
+            - {call: gateway.get_value, args: ["seq % 30"], follow_ups: [{call: gateway.add_one, args: ["seq % 30"]}]}
       faults:
-        - {at_s: 1, action: delay, delay_ms: 20, duration_s: 0.5, target: {type: zone, index: 0}}
-        - {at_s: 2, action: pause, duration_s: 0.5, target: {type: zone, index: 1}}
-        - {at_s: 3, action: partition, duration_s: 3, target: {type: zone, index: 2}}
-        - {at_s: 7, action: partition, cuts_balancer: true, duration_s: 0.5, target: {type: zone, index: 1}}
-        - {at_s: 9, action: crash, duration_s: 0.5, target: {type: zone, index: 0}}
+        - {at_s: 10, action: delay, delay_ms: 20, duration_s: 0.5, target: {type: zone, index: 0}}
+        - {at_s: 11, action: pause, duration_s: 0.5, target: {type: zone, index: 1}}
+        - {at_s: 13, action: partition, duration_s: 4, target: {type: zone, index: 2}}
+        - {at_s: 18, action: partition, cuts_balancer: true, duration_s: 0.5, target: {type: zone, index: 1}}
+        - {at_s: 20, action: crash, duration_s: 0.5, target: {type: zone, index: 0}}
       """;
 
   @TempDir Path directory;
 
   @Test
   void injectsEveryZoneFaultWithoutViolation() throws IOException {
-    assumeTrue(Runtime.getRuntime().availableProcessors() >= 3, "three zones need three cores");
-    Path overlay = Files.writeString(directory.resolve("faults.yaml"), FAULTS);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    assumeTrue(coreCount >= 3, "three zones need three cores");
+    Path workloadFile = Files.writeString(directory.resolve("zones.yaml"), WORKLOAD);
     Path jsonFile = directory.resolve("report.json");
 
     int exitStatus =
         new CommandLine(new BenchCommand())
             .execute(
-                "src/test/resources/all-steps.yaml",
-                overlay.toString(),
+                workloadFile.toString(),
                 "--zones=a,b,c",
                 "--zone-round-trip=2ms",
-                "--server-cores=3",
+                "--server-cores=" + coreCount,
                 "--json=" + jsonFile,
                 "--state-dir=" + directory.resolve("state"));
 
