@@ -281,7 +281,7 @@ public final class JsonCodec<T> implements Codec<T> {
     }
   }
 
-  JavaType getType() {
+  public JavaType getType() {
     return reader.getValueType();
   }
 

@@ -57,13 +57,18 @@ public final class ApplicationCode {
 
   /** Adds the classes of the organization of {@code type}, such as {@code com.example}. */
   public static void addOrganization(Class<?> type) {
-    if (type.getModule().isNamed() && type.getModule().getName().matches("(java|jdk)\\..*")) {
+    if (isJdkClass(type)) {
       return;
     }
     Matcher matcher = ORGANIZATION_PREFIX.matcher(type.getName());
     String prefix = matcher.lookingAt() ? matcher.group() : "";
     CodeSource source = type.getProtectionDomain().getCodeSource();
     addSelection(new Selection(prefix, LIBRARY_PREFIXES.contains(prefix) ? source : null));
+  }
+
+  static boolean isJdkClass(Class<?> type) {
+    String moduleName = type.getModule().getName();
+    return moduleName != null && (moduleName.startsWith("java.") || moduleName.startsWith("jdk."));
   }
 
   /** Adds the classes of the package {@code packageName} and of its subpackages. */

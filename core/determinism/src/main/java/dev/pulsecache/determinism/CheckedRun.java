@@ -1,5 +1,6 @@
 package dev.pulsecache.determinism;
 
+import dev.pulsecache.determinism.ValueInspector.Inspection;
 import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -24,6 +25,15 @@ public final class CheckedRun {
   private static final Violation FAILED_INITIALIZER =
       new Violation(
           Violation.Kind.UNCHECKED_CODE, "<clinit>", "A static initializer threw an exception.");
+
+  /** Such an object outlives the run that happens to create it, so it is shared from the start. */
+  private static final ClassValue<Boolean> IS_RETAINED_BY_LIBRARY =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return JacksonTypes.isExtension(type);
+        }
+      };
 
   private static final ThreadLocal<@Nullable Activation> activations = new ThreadLocal<>();
 
@@ -64,6 +74,8 @@ public final class CheckedRun {
   private @Nullable Set<Object> codecOwners;
   private volatile @Nullable Violation firstViolation;
   private volatile boolean isStopped;
+  private volatile boolean hasMapper;
+  private volatile @Nullable Class<?> sharedMutableClass;
   volatile boolean recordsAllAllocations;
 
   public CheckedRun(CodePolicy policy, RunListener listener) {
@@ -121,9 +133,14 @@ public final class CheckedRun {
 
   /** Checks the handler or bean through which a framework starts the run. */
   public void checkEntryPoint(Object entryPoint) {
-    Violation violation = policy.checkEntryPoint(entryPoint, listener::isTracked);
-    if (violation != null) {
-      reportViolation(violation);
+    applyEntryPoint(entryPoint, policy.inspectEntryPoint(entryPoint, listener::isTracked));
+  }
+
+  void applyEntryPoint(Object entryPoint, Inspection inspection) {
+    CodePolicy.Defect defect = applyInspection(inspection);
+    if (defect != null) {
+      String name = ApplicationCode.getSourceClassName(entryPoint.getClass());
+      reportViolation(CodePolicy.describeCapture(name, defect));
     }
   }
 
@@ -133,7 +150,9 @@ public final class CheckedRun {
   }
 
   void addAllocatedObject(Object object) {
-    addObject(object, Origin.ALLOCATED);
+    if (!IS_RETAINED_BY_LIBRARY.get(object.getClass())) {
+      addObject(object, Origin.ALLOCATED);
+    }
   }
 
   void addCapturedObject(Object object) {
@@ -197,12 +216,55 @@ public final class CheckedRun {
   }
 
   CodePolicy.@Nullable Defect checkValue(Object value) {
-    return policy.checkValue(value, listener::isTracked);
+    return applyInspection(policy.inspectValue(value, listener::isTracked));
+  }
+
+  /** No hook sees the fields that a mapper reads, so a run may not have both kinds of value. */
+  private CodePolicy.@Nullable Defect applyInspection(Inspection inspection) {
+    if (inspection.defect() != null || inspection.isUnrestricted()) {
+      return inspection.defect();
+    }
+    if (inspection.hasMapper()) {
+      hasMapper = true;
+    }
+    if (inspection.mutableClass() != null) {
+      sharedMutableClass = inspection.mutableClass();
+    }
+    Class<?> type = sharedMutableClass;
+    if (!hasMapper || type == null) {
+      return null;
+    }
+    String message =
+        ("It uses a shared Jackson mapper, which may read any field by reflection, and a shared"
+                + " object that is or holds a %s, which is not known to be immutable. If that cannot"
+                + " change the result, annotate the mutable field with @PulseConstant.")
+            .formatted(type.getTypeName());
+    return new CodePolicy.Defect(
+        type, new Violation(Violation.Kind.SHARED_STATE, type.getTypeName(), message, type));
+  }
+
+  /** Checks the types that the code at {@code location} can pass to a library. */
+  void checkTypes(Location location, BoundTypes types) {
+    CodePolicy.Defect defect = checkValue(types);
+    if (defect == null || policy.trustsLocation(location)) {
+      return;
+    }
+    String name = defect.type().getTypeName();
+    String message =
+        "%s uses an enum whose constant %s. %s"
+            .formatted(
+                location.getMemberName(),
+                defect.describe(),
+                policy.profile.describeDeclaration(name + ".*"));
+    reportViolation(
+        defect.call() != null
+            ? defect.call()
+            : new Violation(Violation.Kind.SHARED_STATE, name, message, defect.type()));
   }
 
   /**
-   * Checks the public and Jackson-annotated fields of a shared object, which a codec reads by
-   * reflection. Only the first call for {@code owner} has an effect, so a cycle ends.
+   * Checks the fields of a shared object that a codec reads by reflection. Only the first call for
+   * {@code owner} has an effect, so a cycle ends.
    */
   public void checkCodecFields(Object owner) {
     synchronized (this) {

@@ -1,11 +1,10 @@
 package dev.pulsecache.determinism;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pulsecache.determinism.ValueInspector.Inspection;
 import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.SharedValues;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,7 +17,7 @@ public final class CodePolicy {
    * Why a value may not be shared.
    *
    * @param type the class of the object, inside the value, that is not permitted
-   * @param call if not null, that object may be a method reference to this unlisted member
+   * @param call if not null, that object may call this unlisted member
    */
   record Defect(Class<?> type, @Nullable Violation call) {
     String describe() {
@@ -34,28 +33,13 @@ public final class CodePolicy {
           .map(profile -> new CodePolicy(profile, TrustedCalls.NONE))
           .toList();
 
-  /** Whether every read of an instance's state passes a hook, so sharing it needs no check. */
-  private static final ClassValue<Boolean> IS_CHECKED_ON_READ =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          return type == Object.class
-              || type == Enum.class
-              || (!type.isHidden()
-                  && !type.isRecord()
-                  && ApplicationCode.contains(type)
-                  && Stream.of(type.getDeclaredFields()).noneMatch(CodePolicy::isReadByCodec)
-                  && get(type.getSuperclass()));
-        }
-      };
-
   final Profile profile;
   private final TrustedCalls trustedCalls;
-  private final SharedValues sharedValues;
+  final SharedValues sharedValues;
 
   /** A map view, because the Spring starter treats a call of a Cache as the application's input. */
-  private final Map<Object, Boolean> permittedValues =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, Boolean>build().asMap();
+  private final Map<Object, Inspection> permittedValues =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, Inspection>build().asMap();
 
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
     this.profile = profile;
@@ -64,48 +48,42 @@ public final class CodePolicy {
         new SharedValues(Allowlists.getAllowlist(profile), trustedCalls, ApplicationCode::contains);
   }
 
-  /** Jackson reads such a field by reflection, which passes no hook. */
-  static boolean isReadByCodec(Field field) {
-    return !Modifier.isStatic(field.getModifiers())
-        && FieldAccess.isChecked(field)
-        && (Modifier.isPublic(field.getModifiers())
-            || Stream.concat(
-                    Stream.of(field.getAnnotations()),
-                    Stream.of(field.getDeclaringClass().getAnnotations()))
-                .anyMatch(
-                    annotation -> annotation.annotationType().getName().contains(".jackson.")));
-  }
-
   static boolean isAlwaysPermitted(Object value) {
     return DEFAULT_POLICIES.stream()
-        .allMatch(policy -> policy.checkValue(value, _ -> false) == null);
+        .allMatch(policy -> policy.inspectValue(value, _ -> false).isUnrestricted());
   }
 
   public boolean trustsMember(String memberName) {
     return trustedCalls.containsMember(memberName);
   }
 
-  boolean trustsLocation(Location location) {
-    return trustsMember(location.getMemberName());
+  boolean trustsClass(Class<?> type) {
+    return trustsMember(ApplicationCode.getSourceClassName(type) + ".*");
   }
 
-  /** Returns why no run that starts in {@code entryPoint} can be cached, or null. */
-  @Nullable Violation checkEntryPoint(Object entryPoint, Predicate<Object> isTracked) {
+  boolean trustsLocation(Location location) {
+    return trustsClass(location.type())
+        || (trustsMember(location.getMemberName()) && location.isDeclarable());
+  }
+
+  /** Checks the handler or bean in which a run starts. */
+  Inspection inspectEntryPoint(Object entryPoint, Predicate<Object> isTracked) {
     Class<?> type = entryPoint.getClass();
     String name = ApplicationCode.getSourceClassName(type);
-    if (!ApplicationCode.contains(type) && !trustsMember(name + ".*")) {
+    if (!ApplicationCode.contains(type) && !trustsClass(type)) {
       String failure = ApplicationCode.findFailure(type);
-      return new Violation(
-          Violation.Kind.UNCHECKED_CODE,
-          name,
-          "%s cannot be checked, because %s. %s"
-              .formatted(
-                  name,
-                  failure == null ? "it is outside the application's packages" : failure,
-                  profile.describeDeclaration(name + ".*")));
+      var violation =
+          new Violation(
+              Violation.Kind.UNCHECKED_CODE,
+              name,
+              "%s cannot be checked, because %s. %s"
+                  .formatted(
+                      name,
+                      failure == null ? "it is outside the application's packages" : failure,
+                      profile.describeDeclaration(name + ".*")));
+      return new Inspection(new Defect(type, violation), /* hasMapper= */ false, null);
     }
-    Defect defect = checkValue(entryPoint, isTracked);
-    return defect == null ? null : describeCapture(name, defect);
+    return inspectValue(entryPoint, isTracked);
   }
 
   static Violation describeCapture(String codeName, Defect defect) {
@@ -121,71 +99,26 @@ public final class CodePolicy {
         defect.type);
   }
 
-  /** Returns whether {@code value} has passed {@link #checkValue} for all runs. */
+  /** Returns whether every run may use {@code value} without a further check. */
   boolean isKnownPermitted(Object value) {
-    return value instanceof String || permittedValues.get(value) != null;
+    Inspection inspection = findInspection(value);
+    return inspection != null && inspection.isUnrestricted();
   }
 
-  /** Returns why a run may not use {@code value}, which outlives it, or null. */
-  @Nullable Defect checkValue(Object value, Predicate<Object> isTracked) {
-    if (isKnownPermitted(value)) {
-      return null;
-    }
-    var traversal = new Traversal(isTracked);
-    Class<?> mutableClass;
-    try (var _ = CheckedRun.suspend()) {
-      mutableClass = sharedValues.findMutableClass(value, traversal::isExempt);
-    } catch (LinkageError _) {
-      mutableClass = value.getClass(); // The type of one of its fields is missing.
-    }
-    if (mutableClass != null) {
-      return new Defect(mutableClass, null);
-    }
-    if (traversal.defect == null && !traversal.hasTrackedPart) {
-      permittedValues.put(value, true);
-    }
-    return traversal.defect;
+  private @Nullable Inspection findInspection(Object value) {
+    return value instanceof String ? Inspection.UNRESTRICTED : permittedValues.get(value);
   }
 
-  private final class Traversal {
-    private final Predicate<Object> isTracked;
-    private @Nullable Defect defect;
-
-    /** If so, the verdict holds for one run only. */
-    private boolean hasTrackedPart;
-
-    Traversal(Predicate<Object> isTracked) {
-      this.isTracked = isTracked;
-    }
-
-    boolean isExempt(Object part) {
-      Class<?> type = part.getClass();
-      Violation call = type.isHidden() ? findUnlistedReference(type) : null;
-      if (call != null) {
-        defect = new Defect(type, call);
+  /** Checks {@code value}, which outlives a run, or is an instance of {@link BoundTypes}. */
+  Inspection inspectValue(Object value, Predicate<Object> isTracked) {
+    Inspection inspection = findInspection(value);
+    if (inspection == null) {
+      var inspector = new ValueInspector(this, isTracked);
+      inspection = inspector.inspectValue(value);
+      if (inspection.defect() == null && !inspector.hasTrackedPart) {
+        permittedValues.put(value, inspection);
       }
-      if (IS_CHECKED_ON_READ.get(type)) {
-        return true;
-      }
-      boolean isTrackedPart = isTracked.test(part);
-      hasTrackedPart |= isTrackedPart;
-      return isTrackedPart;
     }
-  }
-
-  /**
-   * The class of a method reference cannot be instrumented, and does not tell its target. So each
-   * expression that may have created it must be permitted.
-   */
-  private @Nullable Violation findUnlistedReference(Class<?> lambdaClass) {
-    if (!(ApplicationCode.findOutcome(lambdaClass)
-        instanceof ClassInstrumenter.Instrumented(List<MethodReference> references))) {
-      return null;
-    }
-    return references.stream()
-        .filter(reference -> reference.mayCreate(lambdaClass))
-        .flatMap(reference -> Stream.ofNullable(reference.findViolation(lambdaClass, this)))
-        .findFirst()
-        .orElse(null);
+    return inspection;
   }
 }

@@ -1,12 +1,11 @@
 package dev.pulsecache.determinism;
 
-import dev.pulsecache.api.PulseConstant;
+import dev.pulsecache.determinism.allowlist.SharedValues;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An instruction that reads a field. A run may read any field of an object that it owns. Any other
  * field is shared: it must be final or tracked, and its value must pass {@link
- * CodePolicy#checkValue}. Thread-safe.
+ * CodePolicy#inspectValue}. Thread-safe.
  */
 final class FieldAccess {
   static volatile @Nullable BiConsumer<@Nullable Object, Field> assignmentListener;
@@ -35,11 +34,9 @@ final class FieldAccess {
       new ClassValue<>() {
         @Override
         protected List<FieldAccess> computeValue(Class<?> type) {
-          var location = new Location(type.getName(), "toJson");
-          return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-              .filter(ApplicationCode::contains)
-              .flatMap(declaringClass -> Stream.of(declaringClass.getDeclaredFields()))
-              .filter(field -> CodePolicy.isReadByCodec(field) && field.trySetAccessible())
+          var location = new Location(type, "toJson");
+          return ValueInspector.listCodecFields(type).stream()
+              .filter(Field::trySetAccessible)
               .map(field -> new FieldAccess(location, field))
               .toList();
         }
@@ -68,7 +65,7 @@ final class FieldAccess {
     if (field == null || !field.trySetAccessible()) {
       return createLibraryHook(new MemberUse(location, owner, name, descriptor), null);
     }
-    if (isDeclaredConstant(field) || isPermittedConstant(field)) {
+    if (SharedValues.isDeclaredConstant(field) || isPermittedConstant(field)) {
       return null;
     }
     var access = new FieldAccess(location, field);
@@ -141,9 +138,14 @@ final class FieldAccess {
     }
   }
 
+  static boolean declaresField(Class<?> type, String name) {
+    Field field = findField(type, name);
+    return field != null && field.getDeclaringClass() == type;
+  }
+
   /** Returns whether the reads of an application's field have a hook. */
   static boolean isChecked(Field field) {
-    if (isDeclaredConstant(field) || HookInserter.isGenerated(field.getName())) {
+    if (SharedValues.isDeclaredConstant(field) || HookInserter.isGenerated(field.getName())) {
       return false;
     }
     return !isFinal(field)
@@ -155,7 +157,7 @@ final class FieldAccess {
 
   /**
    * Such a record is checked as a whole where a run obtains it. No framework calls it on its own,
-   * because it implements none of a framework's interfaces.
+   * because it implements no interface through which a framework could call it.
    */
   private static boolean isPlainRecord(Class<?> type) {
     return type.isRecord() && hasOnlyPlainInterfaces(type);
@@ -166,12 +168,9 @@ final class FieldAccess {
         .allMatch(
             parent ->
                 parent.getName().startsWith("java.")
-                    || (ApplicationCode.contains(parent) && hasOnlyPlainInterfaces(parent)));
-  }
-
-  private static boolean isDeclaredConstant(Field field) {
-    return field.isAnnotationPresent(PulseConstant.class)
-        || field.getDeclaringClass().isAnnotationPresent(PulseConstant.class);
+                    || (ApplicationCode.contains(parent)
+                        && (parent.isSealed() || !Captures.areChecked)
+                        && hasOnlyPlainInterfaces(parent)));
   }
 
   /** A null value may precede the assignment in the static initializer. */

@@ -21,7 +21,9 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -47,6 +49,11 @@ final class HookInserter implements CodeTransform {
   private static final DynamicCallSiteDesc ALLOCATION_HOOK =
       DynamicCallSiteDesc.of(
           ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkAllocation", CD_CallSite), OBJECT_CONSUMER);
+  private static final DynamicCallSiteDesc INHERITANCE_HOOK =
+      DynamicCallSiteDesc.of(
+          ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkInheritance", CD_CallSite), MTD_void);
+  private static final DirectMethodHandleDesc LINK_TYPE =
+      ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkType", CD_CallSite, CD_Class, CD_String);
   private static final DynamicCallSiteDesc CAPTURE_HOOK =
       DynamicCallSiteDesc.of(
           ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkCapture", CD_CallSite), OBJECT_CONSUMER);
@@ -58,6 +65,8 @@ final class HookInserter implements CodeTransform {
       Pattern.compile(
           "\\$(VALUES|ENTRIES|SwitchMap\\$|SWITCH_TABLE\\$|EnumSwitchMapping\\$|assertionsDisabled"
               + "|jacoco|\\$_hibernate_)");
+
+  private static final List<String> ENUM_CONSTANTS_FIELDS = List.of("$VALUES", "$ENTRIES");
 
   /** The Spring starter's own hooks call this generated class. */
   private static final String LISTENER_CLASS_PREFIX = "java/lang/PulseCacheListeners";
@@ -144,6 +153,13 @@ final class HookInserter implements CodeTransform {
           code.dup().invokedynamic(CAPTURE_HOOK);
         }
       }
+      case LoadConstantInstruction load when load.constantEntry() instanceof ClassEntry type -> {
+        // The literal comes first, so that a missing class fails as it would without the hook.
+        code.with(element).invokedynamic(describeTypeHook(type));
+      }
+      case FieldInstruction access
+          when ENUM_CONSTANTS_FIELDS.contains(access.name().stringValue()) ->
+          code.invokedynamic(describeTypeHook(access.owner())).with(element);
       case FieldInstruction access when isChecked(access) -> instrumentAccess(code, access);
       default -> code.with(element);
     }
@@ -159,6 +175,10 @@ final class HookInserter implements CodeTransform {
         uninitializedCount--;
       } else if (method.methodName().equalsString(INIT_NAME)) {
         // In the constructor, because libraries create objects by reflection.
+        if (!model.interfaces().isEmpty()
+            || model.findAttribute(Attributes.signature()).isPresent()) {
+          code.invokedynamic(INHERITANCE_HOOK);
+        }
         code.aload(0).invokedynamic(ALLOCATION_HOOK);
       }
     }
@@ -233,6 +253,11 @@ final class HookInserter implements CodeTransform {
         code.invokedynamic(writeHook);
       }
     }
+  }
+
+  private DynamicCallSiteDesc describeTypeHook(ClassEntry type) {
+    return DynamicCallSiteDesc.of(
+        LINK_TYPE, "check", MTD_void, type.asSymbol(), method.methodName().stringValue());
   }
 
   private DynamicCallSiteDesc describeHook(

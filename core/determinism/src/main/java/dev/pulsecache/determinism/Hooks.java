@@ -1,5 +1,6 @@
 package dev.pulsecache.determinism;
 
+import java.lang.constant.ConstantDescs;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandle;
@@ -41,7 +42,8 @@ public final class Hooks {
       String name,
       String descriptor,
       String callerMethod) {
-    var use = new MemberUse(new Location(caller, callerMethod), owner, name, descriptor);
+    var use =
+        new MemberUse(new Location(caller.lookupClass(), callerMethod), owner, name, descriptor);
     return use.isAlwaysPermitted()
         ? linkEmpty(type)
         : new ConstantCallSite(RUN.bindTo((Runnable) use::checkCurrentRun));
@@ -56,7 +58,7 @@ public final class Hooks {
       String name,
       String descriptor,
       String callerMethod) {
-    var location = new Location(caller, callerMethod);
+    var location = new Location(caller.lookupClass(), callerMethod);
     return linkConsumer(type, FieldAccess.createReadHook(location, owner, name, descriptor));
   }
 
@@ -72,7 +74,31 @@ public final class Hooks {
     return linkConsumer(type, FieldAccess.createWriteHook(owner, name));
   }
 
-  /** Links the hook in a constructor, which takes the new object. */
+  /** Links the hook at a class literal, or at the list of an enum's constants. */
+  public static CallSite linkType(
+      Lookup caller, String hookName, MethodType type, Class<?> namedType, String callerMethod) {
+    var location = new Location(caller.lookupClass(), callerMethod);
+    return linkTypeCheck(type, location, BoundTypes.findForType(namedType));
+  }
+
+  /** Links the first hook in a constructor. */
+  public static CallSite linkInheritance(Lookup caller, String hookName, MethodType type) {
+    var location = new Location(caller.lookupClass(), ConstantDescs.INIT_NAME);
+    return linkTypeCheck(type, location, BoundTypes.findForInstance(caller.lookupClass()));
+  }
+
+  private static CallSite linkTypeCheck(MethodType type, Location location, BoundTypes types) {
+    Runnable hook =
+        () -> {
+          CheckedRun run = CheckedRun.findCurrent();
+          if (run != null) {
+            run.checkTypes(location, types);
+          }
+        };
+    return types.isEmpty() ? linkEmpty(type) : new ConstantCallSite(RUN.bindTo(hook));
+  }
+
+  /** Links the second hook in a constructor, which takes the new object. */
   public static CallSite linkAllocation(Lookup caller, String hookName, MethodType type) {
     if (FieldAccess.hasCheckedField(caller.lookupClass())) {
       return linkConsumer(type, Hooks::recordAllocation);
@@ -101,7 +127,7 @@ public final class Hooks {
 
   /** Links the hook at the start of a lambda's body, which takes one captured value. */
   public static CallSite linkCaptureRead(Lookup caller, String methodName, MethodType type) {
-    var location = new Location(caller, methodName);
+    var location = new Location(caller.lookupClass(), methodName);
     return linkConsumer(type, value -> Captures.checkValue(location, value));
   }
 

@@ -1,16 +1,36 @@
 package dev.pulsecache.determinism;
 
-import java.lang.invoke.MethodHandles.Lookup;
+import dev.pulsecache.determinism.allowlist.Profile;
 
-/** The method of the application that contains a checked instruction. */
-record Location(String className, String methodName) {
-  Location(Lookup caller, String methodName) {
-    this(caller.lookupClass().getName(), methodName);
+/**
+ * The method of the application that contains a checked instruction.
+ *
+ * @param isInLambda whether the instruction is in a lambda or a method reference of that method
+ */
+record Location(Class<?> type, String methodName, boolean isInLambda) {
+  /** {@code methodName} may be that of a lambda's body. */
+  Location(Class<?> type, String methodName) {
+    this(type, methodName, methodName.contains("lambda$"));
   }
 
-  /** Returns the name by which a user declares the method as trusted. */
+  /** Returns the name of the class and of the method in the source code. */
   String getMemberName() {
     String name = methodName.replaceFirst("^lambda\\$(.+)\\$\\d+$", "$1");
-    return className + "." + (name.equals("<init>") ? "new" : name);
+    return type.getName() + "." + (name.equals("<init>") ? "new" : name);
+  }
+
+  /**
+   * Returns whether a declaration of {@link #getMemberName} means this code. It never covers a
+   * lambda, since one method may contain all handlers, and a field's name means the field.
+   */
+  boolean isDeclarable() {
+    return !isInLambda && !FieldAccess.declaresField(type, methodName);
+  }
+
+  /** Returns the sentence of a miss message that tells how to permit what this code uses. */
+  String describeDeclaration(Profile profile) {
+    return isDeclarable()
+        ? profile.describeDeclaration(getMemberName())
+        : profile.describeExtraction(isInLambda ? "lambda" : "method, which has a field's name,");
   }
 }

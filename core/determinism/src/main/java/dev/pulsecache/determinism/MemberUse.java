@@ -65,6 +65,6 @@ final class MemberUse {
                 failure == null
                     ? "which is not known to be deterministic or tracked"
                     : "whose class cannot be checked, because " + failure,
-                policy.profile.describeDeclaration(location.getMemberName())));
+                location.describeDeclaration(policy.profile)));
   }
 }

@@ -106,12 +106,18 @@ record MethodReference(
   /** Checks the target. {@code lambdaClass} is one that {@link #mayCreate} accepts. */
   @Nullable Violation findViolation(Class<?> lambdaClass, CodePolicy policy) {
     Class<?> owner;
+    Class<?> sourceClass;
     try {
+      sourceClass =
+          Class.forName(
+              ApplicationCode.getSourceClassName(lambdaClass),
+              /* initialize= */ false,
+              lambdaClass.getClassLoader());
       owner = Class.forName(ownerName, /* initialize= */ false, lambdaClass.getClassLoader());
     } catch (ClassNotFoundException | LinkageError _) {
       return null; // The expression cannot have run.
     }
-    var location = new Location(ApplicationCode.getSourceClassName(lambdaClass), methodName);
+    var location = new Location(sourceClass, methodName, /* isInLambda= */ true);
     return new MemberUse(location, owner, name, descriptor).findViolation(policy);
   }
 }

@@ -99,7 +99,7 @@ class CheckedRunTest {
     }
   }
 
-  private static @Nullable String findMember(Supplier<?> code, String... trustedCalls) {
+  static @Nullable String findMember(Supplier<?> code, String... trustedCalls) {
     Violation violation = findViolation(code, trustedCalls);
     return violation == null ? null : violation.member();
   }
@@ -125,14 +125,52 @@ class CheckedRunTest {
 
   @Test
   void namesUnlistedCallAndItsDeclaration() {
-    assertThat(findViolation(() -> Instant.now()).message())
-        .contains(PREFIX + ".namesUnlistedCallAndItsDeclaration uses java.time.Instant.now")
+    assertThat(findViolation(() -> readClock()).message())
+        .contains(PREFIX + ".readClock uses java.time.Instant.now")
         .contains(
-            ".namesUnlistedCallAndItsDeclaration\" to application.trusted_calls",
-            "add \"java.time.Instant.now\" instead");
-    assertThat(findViolation(() -> Instant.now(), "java.time.Instant.now")).isNull();
-    assertThat(findViolation(() -> Instant.now(), PREFIX + ".namesUnlistedCallAndItsDeclaration"))
-        .isNull();
+            ".readClock\" to application.trusted_calls", "add \"java.time.Instant.now\" instead");
+    assertThat(findViolation(() -> readClock(), "java.time.Instant.now")).isNull();
+    assertThat(findViolation(() -> readClock(), PREFIX + ".readClock")).isNull();
+  }
+
+  private static Instant readClock() {
+    return Instant.now();
+  }
+
+  @Test
+  void excludesLambdasFromDeclarationOfMethod() {
+    String method = PREFIX + ".excludesLambdasFromDeclarationOfMethod";
+
+    assertThat(findViolation(() -> Instant.now(), PREFIX + ".*")).isNull();
+    assertThat(findViolation(() -> Instant.now(), method).message())
+        .contains("move it from the lambda into a new method")
+        .doesNotContain("add \"" + method);
+    assertThat(findMember(new EntryPoints().reference, PREFIX + ".EntryPoints.new"))
+        .isEqualTo("java.time.Instant.now");
+  }
+
+  private static final class Rates {
+    static final List<String> rates = new ArrayList<>();
+
+    static String rates() {
+      return rates + " at " + System.nanoTime();
+    }
+  }
+
+  @Test
+  void excludesMethodFromDeclarationOfField() {
+    assertThat(findMember(() -> Rates.rates(), PREFIX + ".Rates.rates"))
+        .isEqualTo("java.lang.System.nanoTime");
+  }
+
+  private record MixedState(Random first, List<String> names, Random last) {}
+
+  @Test
+  void reportsApplicationStateBeforeLibraryObject() {
+    var state = new MixedState(new Random(), new ArrayList<>(), new Random());
+
+    assertThat(new CheckedRun(createPolicy(), _ -> {}).findMutableClass(state))
+        .isEqualTo(ArrayList.class);
   }
 
   @Test

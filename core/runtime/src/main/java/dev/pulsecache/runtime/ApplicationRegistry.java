@@ -75,7 +75,8 @@ public final class ApplicationRegistry implements Registry {
     if (authenticator != null) {
       authenticator =
           new Authenticator(
-              authenticator.headerName(), CheckedHandler.create(policy, authenticator.handler()));
+              authenticator.headerName(),
+              CheckedHandler.create(policy, authenticator.handler(), Identity.class));
     }
   }
 
@@ -84,7 +85,8 @@ public final class ApplicationRegistry implements Registry {
     return registration.endpoint() instanceof ReadEndpoint
         ? new Registration<>(
             registration.endpoint(),
-            CheckedHandler.<HandlerContext, Q, R>create(policy, registration.handler()),
+            CheckedHandler.<HandlerContext, Q, R>create(
+                policy, registration.handler(), registration.endpoint()),
             registration.isRerunnable())
         : registration;
   }

@@ -103,6 +103,10 @@ public final class Allowlist {
     return false;
   }
 
+  public boolean containsClass(String className) {
+    return findEntries(className).findAny().isPresent();
+  }
+
   Stream<Entry> findEntries(String className) {
     return Stream.concat(
         entriesByClassName.getOrDefault(className, List.of()).stream(),

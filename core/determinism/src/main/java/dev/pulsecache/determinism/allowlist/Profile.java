@@ -22,4 +22,11 @@ public enum Profile {
     return "If it cannot change the result, add \"%s\" to %s in %s."
         .formatted(memberName, settingName, settingLocation);
   }
+
+  /** Returns that sentence for code that has no name of its own, such as a {@code lambda}. */
+  public String describeExtraction(String codeDescription) {
+    return ("If it cannot change the result, move it from the %s into a new method, and add that"
+            + " method to %s in %s.")
+        .formatted(codeDescription, settingName, settingLocation);
+  }
 }

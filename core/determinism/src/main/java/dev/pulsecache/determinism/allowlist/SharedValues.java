@@ -1,15 +1,19 @@
 package dev.pulsecache.determinism.allowlist;
 
+import dev.pulsecache.api.PulseConstant;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,27 +61,36 @@ public final class SharedValues {
 
   /**
    * Returns the class of an object that {@code value} leads to and that is neither immutable nor a
-   * tracked client, or null if there is none.
+   * tracked client, or null if there is none. It prefers one that {@link #holdsApplicationState}.
    *
    * @param isTracked accepts the further objects whose state the caller tracks, such as the
    *     application's beans. It must not accept an arbitrary library's object, which may implement
    *     a permitted interface.
    */
   public @Nullable Class<?> findMutableClass(@Nullable Object value, Predicate<Object> isTracked) {
-    if (value == null || layouts.get(value.getClass()).category == Category.ACCEPTED) {
-      return null;
-    }
+    return value == null ? null : findMutableClass(value, isTracked, _ -> {});
+  }
+
+  /** Also passes each object that it reaches to {@code visitor}, at least once. */
+  public @Nullable Class<?> findMutableClass(
+      Object value, Predicate<Object> isTracked, Consumer<Object> visitor) {
     Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> pending = new ArrayDeque<>(List.of(value));
+    Class<?> mutableClass = null;
     while (!pending.isEmpty()) {
       Object object = pending.pop();
+      visitor.accept(object);
       Layout layout = layouts.get(object.getClass());
       if (layout.category == Category.ACCEPTED || !visited.add(object) || isTracked.test(object)) {
         continue;
       }
       List<?> parts = listParts(object, layout);
       if (parts == null) {
-        return object.getClass();
+        mutableClass = object.getClass();
+        if (holdsApplicationState(mutableClass, isApplicationClass)) {
+          break;
+        }
+        continue;
       }
       for (Object part : parts) {
         if (part != null) {
@@ -85,7 +98,17 @@ public final class SharedValues {
         }
       }
     }
-    return null;
+    return mutableClass;
+  }
+
+  /** Tells the application's own state from a library's object, which an expiry may account for. */
+  public static boolean holdsApplicationState(
+      Class<?> type, Predicate<Class<?>> isApplicationClass) {
+    return type.isArray()
+        || Collection.class.isAssignableFrom(type)
+        || Map.class.isAssignableFrom(type)
+        || type.getPackageName().equals("java.util.concurrent.atomic")
+        || isApplicationClass.test(type);
   }
 
   /** Returns null if {@code object} itself is mutable, or if its parts are inaccessible. */
@@ -117,7 +140,8 @@ public final class SharedValues {
         current.isHidden() || isApplicationClass.test(current);
         current = current.getSuperclass()) {
       for (Field field : Containers.listInstanceFields(current)) {
-        if (trustedCalls.containsMember(current.getName() + "." + field.getName())) {
+        if (isDeclaredConstant(field)
+            || trustedCalls.containsMember(current.getName() + "." + field.getName())) {
           continue;
         }
         if (!Modifier.isFinal(field.getModifiers())) {
@@ -130,6 +154,11 @@ public final class SharedValues {
     return classifyLibraryClass(current) == Category.ACCEPTED
         ? new Layout(Category.FINAL_FIELDS, fields)
         : new Layout(Category.MUTABLE);
+  }
+
+  public static boolean isDeclaredConstant(Field field) {
+    return field.isAnnotationPresent(PulseConstant.class)
+        || field.getDeclaringClass().isAnnotationPresent(PulseConstant.class);
   }
 
   private Category classifyLibraryClass(Class<?> type) {

@@ -1,0 +1,207 @@
+package dev.pulsecache.determinism;
+
+import dev.pulsecache.determinism.CodePolicy.Defect;
+import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.SharedValues;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One check of everything that a shared value or a type leads to. Confined to one thread. */
+final class ValueInspector {
+  /**
+   * @param defect why no run may use the value, or null
+   * @param hasMapper whether the value leads to a mapper, which may read any field by reflection
+   * @param mutableClass if not null, the value is permitted only because each read of a field that
+   *     leads to this class has a hook
+   */
+  record Inspection(@Nullable Defect defect, boolean hasMapper, @Nullable Class<?> mutableClass) {
+    static final Inspection UNRESTRICTED = new Inspection(null, /* hasMapper= */ false, null);
+
+    boolean isUnrestricted() {
+      return defect == null && !hasMapper && mutableClass == null;
+    }
+  }
+
+  /** Whether every read of an instance's state passes a hook, so sharing it needs no check. */
+  private static final ClassValue<Boolean> IS_CHECKED_ON_READ =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          Class<?> base = type;
+          while (!base.isHidden() && !base.isInterface() && ApplicationCode.contains(base)) {
+            base = base.getSuperclass();
+          }
+          return (base == Object.class || base == Enum.class) && listCodecFields(type).isEmpty();
+        }
+      };
+
+  private static final ClassValue<Boolean> IS_MAPPER =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return JacksonTypes.isMapper(type);
+        }
+      };
+
+  private final CodePolicy policy;
+  private final Predicate<Object> isTracked;
+  private final Set<Object> visitedTokens = Collections.newSetFromMap(new IdentityHashMap<>(4));
+  private @Nullable Defect defect;
+  private @Nullable Class<?> mutableClass;
+  private boolean hasMapper;
+
+  /** If so, the result holds for one run only. */
+  boolean hasTrackedPart;
+
+  ValueInspector(CodePolicy policy, Predicate<Object> isTracked) {
+    this.policy = policy;
+    this.isTracked = isTracked;
+  }
+
+  /**
+   * Returns the checked fields that a mapper with the default configuration may read by reflection:
+   * the public ones, or all if the class has or inherits any annotation of Jackson.
+   */
+  static List<Field> listCodecFields(Class<?> type) {
+    List<Field> fields =
+        JacksonTypes.listSupertypes(type)
+            .filter(ApplicationCode::contains)
+            .flatMap(declaringClass -> Stream.of(declaringClass.getDeclaredFields()))
+            .filter(field -> !Modifier.isStatic(field.getModifiers()))
+            .filter(FieldAccess::isChecked)
+            .toList();
+    return !fields.isEmpty() && JacksonTypes.listAnnotations(type).findAny().isPresent()
+        ? fields
+        : fields.stream().filter(field -> Modifier.isPublic(field.getModifiers())).toList();
+  }
+
+  Inspection inspectValue(Object value) {
+    try (var _ = CheckedRun.suspend()) {
+      if (value instanceof BoundTypes types) {
+        visitTypes(types);
+      } else {
+        visitValue(value);
+      }
+    } catch (LinkageError _) {
+      recordDefect(new Defect(value.getClass(), null)); // The type of one of its fields is missing.
+    }
+    // Spring's beans are mutable, and are serialized only by mistake.
+    return policy.profile == Profile.JAVA_HANDLER
+        ? new Inspection(defect, hasMapper, mutableClass)
+        : new Inspection(defect, /* hasMapper= */ false, null);
+  }
+
+  /** Keeps a defect that no expiry accounts for. */
+  private void recordDefect(Defect next) {
+    if (defect == null
+        || defect.call() != null
+        || !SharedValues.holdsApplicationState(defect.type(), ApplicationCode::contains)) {
+      defect = next;
+    }
+  }
+
+  private void visitValue(Object value) {
+    Class<?> type = policy.sharedValues.findMutableClass(value, this::isExempt, this::visitPart);
+    if (type != null) {
+      recordDefect(new Defect(type, null));
+    }
+  }
+
+  private boolean isExempt(Object part) {
+    Class<?> type = part.getClass();
+    Violation call = type.isHidden() ? findUnlistedReference(type) : null;
+    if (call != null) {
+      recordDefect(new Defect(type, call));
+    }
+    if (IS_CHECKED_ON_READ.get(type)) {
+      if (mutableClass == null && policy.profile == Profile.JAVA_HANDLER) {
+        mutableClass = policy.sharedValues.findMutableClass(part, _ -> false);
+      }
+      return true;
+    }
+    boolean isTrackedPart = isTracked.test(part);
+    hasTrackedPart |= isTrackedPart;
+    return isTrackedPart;
+  }
+
+  private void visitPart(Object part) {
+    if (part instanceof Class<?> type) {
+      if (!policy.trustsClass(type)) {
+        visitTypes(BoundTypes.findForType(type));
+      }
+      return;
+    }
+    hasMapper |= IS_MAPPER.get(part.getClass());
+    BoundTypes types = BoundTypes.findForInstance(part.getClass());
+    if (!types.isEmpty() && !policy.trustsClass(part.getClass())) {
+      visitTypes(types);
+    }
+    List<?> tokens = TypeTokens.listParts(part);
+    if (!tokens.isEmpty() && visitedTokens.add(part)) {
+      tokens.forEach(this::visitPart);
+    }
+  }
+
+  private void visitTypes(BoundTypes types) {
+    for (Class<?> type : types.unlistedClasses) {
+      if (!Allowlists.permitsType(policy.profile, type)) {
+        checkDeclared(type, type.getName() + ".*");
+      }
+    }
+    for (Method getter : types.inheritedGetters) {
+      String member = Allowlists.findUnlistedMethod(policy.profile, getter);
+      if (member != null) {
+        checkDeclared(getter.getDeclaringClass(), member);
+      }
+    }
+    types.enumClasses.stream().filter(visitedTokens::add).forEach(this::visitConstants);
+  }
+
+  private void checkDeclared(Class<?> type, String member) {
+    if (!policy.trustsMember(member)) {
+      String message =
+          ("It uses the type %s, whose code is not checked, and which a codec or another library"
+                  + " can call by reflection. %s")
+              .formatted(type.getName(), policy.profile.describeDeclaration(member));
+      recordDefect(new Defect(type, new Violation(Violation.Kind.UNLISTED_CALL, member, message)));
+    }
+  }
+
+  /** Reads the fields, because {@code values()} has a hook that leads here. */
+  private void visitConstants(Class<?> enumClass) {
+    for (Field field : enumClass.getDeclaredFields()) {
+      if (field.isEnumConstant()) {
+        Object constant = field.trySetAccessible() ? FieldAccess.readValue(field, null) : null;
+        if (constant == null) { // The class is being initialized.
+          recordDefect(new Defect(enumClass, null));
+        } else {
+          visitValue(constant);
+        }
+      }
+    }
+  }
+
+  /**
+   * The class of a method reference cannot be instrumented, and does not tell its target. So each
+   * expression that may have created it must be permitted.
+   */
+  private @Nullable Violation findUnlistedReference(Class<?> lambdaClass) {
+    if (!(ApplicationCode.findOutcome(lambdaClass)
+        instanceof ClassInstrumenter.Instrumented(List<MethodReference> references))) {
+      return null;
+    }
+    return references.stream()
+        .filter(reference -> reference.mayCreate(lambdaClass))
+        .flatMap(reference -> Stream.ofNullable(reference.findViolation(lambdaClass, policy)))
+        .findFirst()
+        .orElse(null);
+  }
+}
