@@ -33,6 +33,36 @@ Three cases would have been unsound with the simple design:
 
 An early-cutoff run is checked too: it may take a branch with an untracked input and still produce the same output.
 
+## Wrong hits inside the set
+
+A tester who had not written the checks wrote 33 probes for the test kit. Besides a control with a false declaration, 13 gave a wrong
+hit. Most had one cause: a library reaches the application's objects by reflection, which passes no hook.
+
+| Wrong hit | Rule | Alternative, and why not |
+|---|---|---|
+| The miss of a handler lambda suggested declaring `register`, which unchecked all handlers in it. A field's name also covered a method. | A method's declaration covers no lambda, and a field's name means the field. | `lambda$register$3` as a name changes with each edit. |
+| Jackson ran the getters of another organization's classes. | A run may obtain a type only if its fields, subtypes and annotations lead to permitted classes. A type comes from a class literal, a shared token or an endpoint, so all three checks are made once. | Instrumenting each class that Jackson introspects misses those introspected before the agent attached. Instrumenting each class that the application names would reach JDBC drivers through its fields. |
+| Jackson read private fields through an inherited annotation. | Any Jackson annotation in the hierarchy makes the whole object subject to the check. | Imitating Jackson's visibility rules had already failed once: even an annotated setter exposes a field. |
+| A mapper with mix-ins or field visibility did the same. | A handler's run may use a shared mapper or a shared mutable object, but not both. | Requiring deep immutability everywhere refuses each handler that captures `this` in a class with a counter. Inspecting a mapper's configuration cannot cover its modules. |
+| `values()`, `valueOf` and decoding gave enum constants without a field read. | Obtaining an enum's type obtains all of its constants. | |
+| The run that first created a serializer owned it. | No run owns an object with a supertype from Jackson. | |
+| A true `@PulseConstant` on a list hid the clocks and method references in it. | A declaration covers the containers, and their elements are still checked. | A list of forbidden element types would be a detector. |
+
+The rule about mappers is not applied to Spring. Every bean is mutable there, so each method that uses a mapper would miss.
+
+## Initial values
+
+The store runs an initial-value function under the same checks, and answers a violating read as unsaved, with the existing reason
+`UNTRACKED_INPUT`, which the previous release understands. Gets of one key share a computation. If that turns out to be untracked, those
+that arrived after its start are computed again. A write runs the function unchecked, because it stores its result and revokes the row.
+
+## The default locale and time zone
+
+Handlers first polled the defaults at each tick, which left a window, and missed a change that was reverted within it. Removing the members
+that read them would refuse `String.format`. Spring's hook on `setDefault` moved into this module and serves both. It had covered only
+`Locale.setDefault(Category, Locale)`, after which the other overload assigns the main default, so it now covers all overloads. A replica
+stops caching initial values after a change, since its successor would keep results that were computed with other defaults.
+
 ## Wrong guesses
 
 - Declarations were first only in the cluster file. The previous release rejects that field, and a test had to repeat it, so
@@ -45,5 +75,4 @@ An early-cutoff run is checked too: it may take a branch with an untracked input
 ## Open
 
 The CPU cost has not been measured. A run that creates objects with mutable fields pays a thread-local lookup and an identity-map operation
-for each allocation and each read of such a field. Initial-value functions are not checked: the store cannot yet answer a get of an initial
-value as unsaved, and failing the get would break applications during a rolling upgrade.
+for each allocation and each read of such a field.

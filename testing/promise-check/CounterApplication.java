@@ -95,11 +95,16 @@ public final class CounterApplication implements Application {
     addRowCreation();
   }
 
+  /** The cluster file declares this method, so that the initial value is cached. */
+  private static void delayInitialValue() {
+    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_INITIAL_VALUE_DELAY_NS));
+  }
+
   /** Adds a write that creates a row while its initial value is being read, and then reads it. */
   private void addRowCreation() {
     registry.addInitialValues(APPLY_COUNTS, key -> {
       if (key.getLong(0) == NEW_ROW_KEY) {
-        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_INITIAL_VALUE_DELAY_NS));
+        delayInitialValue();
       }
       return 0L;
     });

@@ -97,8 +97,11 @@ def create_schedule(cluster, options):
 
 def create_cluster(directory, options):
     compile_sources(directory, find_library_classpath(), TOOL_DIRECTORY / "CounterApplication.java")
+    application = {"class": "CounterApplication", "classpath": ["classes"]}
+    if not options.upgrade_from:  # The previous release rejects the field.
+        application["trusted_calls"] = ["CounterApplication.delayInitialValue"]
     cluster = Cluster(directory, {
-        "application": {"class": "CounterApplication", "classpath": ["classes"]},
+        "application": application,
         "services": {name: {"instances": 2, "entry": name == "gateway"} for name in SERVICES},
         "store": {"shards": 2},
         # The audit would detect an unsafe mode and turn its caching off.

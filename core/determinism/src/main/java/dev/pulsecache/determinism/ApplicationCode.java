@@ -169,10 +169,14 @@ public final class ApplicationCode {
     if (instrumentation == null && agentFailure == null) {
       try {
         Instrumentation agent = ByteBuddyAgent.install();
+        RegionalDefaults.installHooks(agent);
         var _ = isSelected("", null); // Loads its classes outside the transformer.
         agent.addTransformer(instrumenter, /* canRetransform= */ true);
         instrumentation = agent;
-      } catch (RuntimeException | LinkageError e) {
+      } catch (ReflectiveOperationException
+          | UnmodifiableClassException
+          | RuntimeException
+          | LinkageError e) {
         agentFailure =
             "the JVM refused the agent (%s); start it with -javaagent:byte-buddy-agent.jar"
                 .formatted(e);

@@ -216,7 +216,11 @@ public final class CheckedRun {
   }
 
   CodePolicy.@Nullable Defect checkValue(Object value) {
-    return applyInspection(policy.inspectValue(value, listener::isTracked));
+    return checkValue(value, /* isDeclared= */ false);
+  }
+
+  CodePolicy.@Nullable Defect checkValue(Object value, boolean isDeclared) {
+    return applyInspection(policy.inspectValue(value, listener::isTracked, isDeclared));
   }
 
   /** No hook sees the fields that a mapper reads, so a run may not have both kinds of value. */

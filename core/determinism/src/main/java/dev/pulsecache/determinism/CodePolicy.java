@@ -37,15 +37,23 @@ public final class CodePolicy {
   private final TrustedCalls trustedCalls;
   final SharedValues sharedValues;
 
-  /** A map view, because the Spring starter treats a call of a Cache as the application's input. */
-  private final Map<Object, Inspection> permittedValues =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, Inspection>build().asMap();
+  private final Map<Object, Inspection> permittedValues = createWeakIdentityMap();
+  private final Map<Object, Inspection> permittedConstants = createWeakIdentityMap();
 
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
     this.profile = profile;
     this.trustedCalls = trustedCalls;
     this.sharedValues =
         new SharedValues(Allowlists.getAllowlist(profile), trustedCalls, ApplicationCode::contains);
+  }
+
+  /** A map view, because the Spring starter treats a call of a Cache as the application's input. */
+  private static Map<Object, Inspection> createWeakIdentityMap() {
+    return Caffeine.newBuilder()
+        .weakKeys()
+        .executor(Runnable::run)
+        .<Object, Inspection>build()
+        .asMap();
   }
 
   static boolean isAlwaysPermitted(Object value) {
@@ -100,23 +108,33 @@ public final class CodePolicy {
   }
 
   /** Returns whether every run may use {@code value} without a further check. */
-  boolean isKnownPermitted(Object value) {
-    Inspection inspection = findInspection(value);
+  boolean isKnownPermitted(Object value, boolean isDeclared) {
+    Inspection inspection = findInspection(value, isDeclared);
     return inspection != null && inspection.isUnrestricted();
   }
 
-  private @Nullable Inspection findInspection(Object value) {
+  private @Nullable Inspection findInspection(Object value, boolean isDeclared) {
+    if (isDeclared) {
+      return ValueInspector.isContainer(value)
+          ? permittedConstants.get(value)
+          : Inspection.UNRESTRICTED;
+    }
     return value instanceof String ? Inspection.UNRESTRICTED : permittedValues.get(value);
   }
 
   /** Checks {@code value}, which outlives a run, or is an instance of {@link BoundTypes}. */
   Inspection inspectValue(Object value, Predicate<Object> isTracked) {
-    Inspection inspection = findInspection(value);
+    return inspectValue(value, isTracked, /* isDeclared= */ false);
+  }
+
+  /** If {@code isDeclared}, it checks only the elements of an array or a collection. */
+  Inspection inspectValue(Object value, Predicate<Object> isTracked, boolean isDeclared) {
+    Inspection inspection = findInspection(value, isDeclared);
     if (inspection == null) {
-      var inspector = new ValueInspector(this, isTracked);
+      var inspector = new ValueInspector(this, isTracked, isDeclared);
       inspection = inspector.inspectValue(value);
       if (inspection.defect() == null && !inspector.hasTrackedPart) {
-        permittedValues.put(value, inspection);
+        (isDeclared ? permittedConstants : permittedValues).put(value, inspection);
       }
     }
     return inspection;

@@ -42,8 +42,13 @@ final class FieldAccess {
         }
       };
 
-  /** {@code value} has passed the check, or the policy trusts every value if it is null. */
-  private record Verdict(CodePolicy policy, boolean isTrusted, @Nullable Object value) {}
+  /**
+   * @param isTrusted whether the policy trusts the class or the method that reads the field
+   * @param isDeclared whether the field is declared constant
+   * @param value the last one that has passed the check
+   */
+  private record Verdict(
+      CodePolicy policy, boolean isTrusted, boolean isDeclared, @Nullable Object value) {}
 
   private final Location location;
   private final Field field;
@@ -65,10 +70,13 @@ final class FieldAccess {
     if (field == null || !field.trySetAccessible()) {
       return createLibraryHook(new MemberUse(location, owner, name, descriptor), null);
     }
-    if (SharedValues.isDeclaredConstant(field) || isPermittedConstant(field)) {
+    if (isPermittedConstant(field)) {
       return null;
     }
     var access = new FieldAccess(location, field);
+    if (SharedValues.isDeclaredConstant(field)) {
+      return mayHoldDeclaredElements(field) ? access::checkRead : null;
+    }
     if (ApplicationCode.contains(field.getDeclaringClass())) {
       return isChecked(field) ? access::checkRead : null;
     }
@@ -132,10 +140,23 @@ final class FieldAccess {
   static boolean hasCheckedField(Class<?> type) {
     try {
       return Stream.of(type.getDeclaredFields())
-          .anyMatch(field -> !Modifier.isStatic(field.getModifiers()) && isChecked(field));
+          .anyMatch(
+              field ->
+                  !Modifier.isStatic(field.getModifiers())
+                      && (isChecked(field) || mayHoldDeclaredElements(field)));
     } catch (LinkageError _) {
       return true;
     }
+  }
+
+  /** A declaration covers an array or a collection, but not a clock or a function in it. */
+  private static boolean mayHoldDeclaredElements(Field field) {
+    Class<?> type = field.getType();
+    return SharedValues.isDeclaredConstant(field)
+        && (Object[].class.isAssignableFrom(type)
+            || Iterable.class.isAssignableFrom(type)
+            || Map.class.isAssignableFrom(type)
+            || type == Object.class);
   }
 
   static boolean declaresField(Class<?> type, String name) {
@@ -230,14 +251,18 @@ final class FieldAccess {
     CodePolicy policy = run.policy;
     Verdict verdict = lastVerdict;
     if (verdict == null || verdict.policy != policy) {
-      boolean isTrusted = policy.trustsMember(name) || policy.trustsLocation(location);
-      verdict = new Verdict(policy, isTrusted, null);
+      verdict =
+          new Verdict(
+              policy,
+              policy.trustsClass(field.getDeclaringClass()) || policy.trustsLocation(location),
+              policy.trustsMember(name) || SharedValues.isDeclaredConstant(field),
+              null);
       lastVerdict = verdict;
     }
     if (verdict.isTrusted) {
       return null;
     }
-    if (!isFinal(field)) {
+    if (!isFinal(field) && !verdict.isDeclared) {
       if (!isTracked.get()) {
         isTracked.set(true);
       }
@@ -249,16 +274,29 @@ final class FieldAccess {
     if (value == null || value == verdict.value) {
       return null;
     }
-    CodePolicy.Defect defect = run.checkValue(value);
+    CodePolicy.Defect defect = run.checkValue(value, verdict.isDeclared);
     if (defect == null) {
-      if (policy.isKnownPermitted(value)) {
-        lastVerdict = new Verdict(policy, /* isTrusted= */ false, value);
+      if (policy.isKnownPermitted(value, verdict.isDeclared)) {
+        lastVerdict = new Verdict(policy, /* isTrusted= */ false, verdict.isDeclared, value);
       }
       return null;
     }
-    return defect.call() != null
-        ? defect.call()
+    if (defect.call() != null) {
+      return defect.call();
+    }
+    return verdict.isDeclared
+        ? createElementViolation(policy, defect)
         : createViolation(policy, defect.describe(), defect.type());
+  }
+
+  private Violation createElementViolation(CodePolicy policy, CodePolicy.Defect defect) {
+    String declaration = policy.profile.describeDeclaration(defect.type().getName() + ".*");
+    return new Violation(
+        Violation.Kind.SHARED_STATE,
+        name,
+        "%s reads the constant %s, whose declaration does not cover its elements. It %s. %s"
+            .formatted(location.getMemberName(), name, defect.describe(), declaration),
+        defect.type());
   }
 
   private Violation createViolation(

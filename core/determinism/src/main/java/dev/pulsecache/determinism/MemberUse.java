@@ -58,13 +58,18 @@ final class MemberUse {
     return new Violation(
         failure == null ? Violation.Kind.UNLISTED_CALL : Violation.Kind.UNCHECKED_CODE,
         member,
-        "%s uses %s, %s. %s To permit that member everywhere, add \"%2$s\" instead."
+        "%s uses %s, %s. %s%s"
             .formatted(
                 location.getMemberName(),
                 member,
                 failure == null
                     ? "which is not known to be deterministic or tracked"
                     : "whose class cannot be checked, because " + failure,
-                location.describeDeclaration(policy.profile)));
+                location.describeDeclaration(policy.profile),
+                // The JDK's deterministic members are listed, so any other reads an input
+                // somewhere.
+                member.startsWith("java.")
+                    ? ""
+                    : " To permit that member everywhere, add \"%s\" instead.".formatted(member)));
   }
 }

@@ -6,9 +6,15 @@ import dev.pulsecache.determinism.allowlist.SharedValues;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,10 +64,14 @@ final class ValueInspector {
   private @Nullable Class<?> mutableClass;
   private boolean hasMapper;
 
+  /** Whether a declaration states that the arrays and JDK collections in the value never change. */
+  private final boolean isDeclared;
+
   /** If so, the result holds for one run only. */
   boolean hasTrackedPart;
 
-  ValueInspector(CodePolicy policy, Predicate<Object> isTracked) {
+  ValueInspector(CodePolicy policy, Predicate<Object> isTracked, boolean isDeclared) {
+    this.isDeclared = isDeclared;
     this.policy = policy;
     this.isTracked = isTracked;
   }
@@ -121,6 +131,12 @@ final class ValueInspector {
     if (call != null) {
       recordDefect(new Defect(type, call));
     }
+    if (isDeclared && isContainer(part) && !policy.sharedValues.isImmutableContainer(part)) {
+      if (visitedTokens.add(part)) {
+        visitElements(part);
+      }
+      return true;
+    }
     if (IS_CHECKED_ON_READ.get(type)) {
       if (mutableClass == null && policy.profile == Profile.JAVA_HANDLER) {
         mutableClass = policy.sharedValues.findMutableClass(part, _ -> false);
@@ -130,6 +146,30 @@ final class ValueInspector {
     boolean isTrackedPart = isTracked.test(part);
     hasTrackedPart |= isTrackedPart;
     return isTrackedPart;
+  }
+
+  static boolean isContainer(Object value) {
+    return value.getClass().isArray()
+        || ((value instanceof Collection || value instanceof Map)
+            && ApplicationCode.isJdkClass(value.getClass()));
+  }
+
+  private void visitElements(Object container) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    try {
+      switch (container) {
+        case Object[] array -> elements.addAll(Arrays.asList(array));
+        case Collection<?> collection -> elements.addAll(collection);
+        case Map<?, ?> map -> {
+          elements.addAll(map.keySet());
+          elements.addAll(map.values());
+        }
+        default -> {}
+      }
+    } catch (ConcurrentModificationException | IndexOutOfBoundsException _) {
+      recordDefect(new Defect(container.getClass(), null));
+    }
+    visitValue(elements.stream().filter(Objects::nonNull).toList());
   }
 
   private void visitPart(Object part) {

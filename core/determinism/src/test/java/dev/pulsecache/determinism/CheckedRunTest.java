@@ -6,6 +6,7 @@ import dev.pulsecache.api.PulseConstant;
 import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import java.lang.reflect.Field;
+import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,8 +128,8 @@ class CheckedRunTest {
   void namesUnlistedCallAndItsDeclaration() {
     assertThat(findViolation(() -> readClock()).message())
         .contains(PREFIX + ".readClock uses java.time.Instant.now")
-        .contains(
-            ".readClock\" to application.trusted_calls", "add \"java.time.Instant.now\" instead");
+        .contains(".readClock\" to application.trusted_calls")
+        .doesNotContain("everywhere");
     assertThat(findViolation(() -> readClock(), "java.time.Instant.now")).isNull();
     assertThat(findViolation(() -> readClock(), PREFIX + ".readClock")).isNull();
   }
@@ -160,6 +161,23 @@ class CheckedRunTest {
   @Test
   void excludesMethodFromDeclarationOfField() {
     assertThat(findMember(() -> Rates.rates(), PREFIX + ".Rates.rates"))
+        .isEqualTo("java.lang.System.nanoTime");
+  }
+
+  private static final class Constants {
+    @PulseConstant static final List<Line> LINES = new ArrayList<>(List.of(MUTABLE_LINE));
+    @PulseConstant static final Rule[] RULES = {new Rule(Clock.systemUTC())};
+    static final Map<String, LongSupplier> SUPPLIERS = new HashMap<>(Map.of("now", CLOCK));
+
+    record Rule(Clock clock) {}
+  }
+
+  @Test
+  void checksElementsOfDeclaredContainer() {
+    assertThat(findMember(() -> Constants.LINES.getFirst().names())).isNull();
+    assertThat(findViolation(() -> Constants.RULES[0].clock().instant()).message())
+        .contains("Constants.RULES", "SystemClock");
+    assertThat(findMember(() -> Constants.SUPPLIERS, PREFIX + ".Constants.SUPPLIERS"))
         .isEqualTo("java.lang.System.nanoTime");
   }
 

@@ -176,6 +176,9 @@ public final class OriginManager extends Manager {
     if (!status.isCacheable()) {
       return new Outcome.Unsaved(status, body, UnsavedReason.ERROR);
     }
+    if (source.hasUntrackedInput()) {
+      return new Outcome.Unsaved(status, body, UnsavedReason.UNTRACKED_INPUT);
+    }
     if (kind != RequestKind.READ) {
       return new Outcome.Unsaved(status, body, UnsavedReason.NOT_REQUESTED);
     }

@@ -10,6 +10,11 @@ public interface OriginRead {
     return Status.OK;
   }
 
+  /** Returns whether the answer that {@link #readBody} has just returned can change unnoticed. */
+  default boolean hasUntrackedInput() {
+    return false;
+  }
+
   /**
    * Returns true if the answer that {@link #readBody} has just returned must not be sent, because
    * the source will start the read again. The status of such an answer must not be cacheable.

@@ -72,6 +72,7 @@ public final class ApplicationRegistry implements Registry {
 
   private void addChecks(CodePolicy policy) {
     registrations.replaceAll((_, registration) -> addChecks(policy, registration));
+    initialValuesByTable.values().forEach(function -> function.addChecks(policy));
     if (authenticator != null) {
       authenticator =
           new Authenticator(
@@ -147,10 +148,7 @@ public final class ApplicationRegistry implements Registry {
         initialValuesByTable,
         "initial value function of table",
         table.getName(),
-        new InitialValueFunction(
-            "for the initial values of table " + table.getName(),
-            table.getVersion(),
-            key -> table.getCodec().encode(function.apply(Key.decode(table, key)))));
+        new InitialValueFunction(table, function));
   }
 
   @Override

@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -354,6 +355,23 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     var freed = new CompletableFuture<@Nullable Void>();
     loop.execute(() -> manager.awaitRevocations(() -> freed.complete(null)));
     return freed;
+  }
+
+  /**
+   * Drops every result, including those being computed, and waits until the callers have. It must
+   * not be called on the event loop.
+   *
+   * @throws java.util.concurrent.CompletionException after a timeout, when all leases have expired
+   */
+  public void dropResults() {
+    if (!termination.isDone()) {
+      clearCache(_ -> true)
+          .thenCompose(_ -> awaitRevocations())
+          .orTimeout(
+              config.requestTimeout().toNanos() + config.lease().leaseDurationNs(),
+              TimeUnit.NANOSECONDS)
+          .join();
+    }
   }
 
   public CompletableFuture<ManagerStats> getStats() {

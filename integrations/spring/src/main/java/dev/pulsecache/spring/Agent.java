@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.determinism.RegionalDefaults;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeTransform;
@@ -57,6 +58,7 @@ final class Agent implements ClassFileTransformer {
       return;
     }
     hasAttemptedInstallation = true;
+    var _ = RegionalDefaults.addListener(EmbeddedNode::dropResultsOfAllNodes);
     ApplicationCode.enableCaptureChecks();
     ApplicationCode.setAssignmentListener(SharedFields::handleAssignment);
     try {

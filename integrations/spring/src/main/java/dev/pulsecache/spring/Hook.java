@@ -167,10 +167,6 @@ enum Hook {
       "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"
           + " resolvePlaceholders resolveRequiredPlaceholders"),
 
-  /** Precedes each return of these methods. Permitted calls such as String.format read both. */
-  DEFAULT_CHANGE(
-      "java/util/Locale setDefault(Locale$Category,Locale)", "java/util/TimeZone setDefault"),
-
   /** Runs what an annotation or a mapping file declares, which may read a clock. */
   DECLARED_CODE(
       "org/springframework/expression/spel/support/StandardTypeLocator findType",

@@ -83,7 +83,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   /** A constructor's receiver is initialized only then. */
   private boolean reportsReturn() {
-    return method.methodName().equalsString("<init>") || hook == Hook.DEFAULT_CHANGE;
+    return method.methodName().equalsString("<init>");
   }
 
   private void loadArgument(CodeBuilder code) {

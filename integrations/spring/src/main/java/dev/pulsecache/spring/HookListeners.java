@@ -25,7 +25,6 @@ final class HookListeners {
 
   static BiConsumer<@Nullable Object, @Nullable Object> createListener(Hook hook) {
     return switch (hook) {
-      case DEFAULT_CHANGE -> (_, _) -> EmbeddedNode.dropResultsOfAllNodes();
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;

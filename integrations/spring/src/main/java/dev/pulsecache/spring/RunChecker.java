@@ -6,12 +6,11 @@ import dev.pulsecache.determinism.CodePolicy;
 import dev.pulsecache.determinism.RunListener;
 import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.SharedValues;
 import java.lang.reflect.Field;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -110,17 +109,10 @@ final class RunChecker implements RunListener {
     Class<?> type = violation.mutableClass();
     return switch (violation.kind()) {
       case UNLISTED_CALL -> !violation.member().matches("java\\.lang\\.Thread\\.(?!sleep).*");
-      case SHARED_STATE -> type != null && !holdsApplicationState(type);
+      case SHARED_STATE ->
+          type != null && !SharedValues.holdsApplicationState(type, ApplicationCode::contains);
       case UNCHECKED_CODE -> false;
     };
-  }
-
-  private static boolean holdsApplicationState(Class<?> type) {
-    return type.isArray()
-        || Collection.class.isAssignableFrom(type)
-        || Map.class.isAssignableFrom(type)
-        || type.getPackageName().equals("java.util.concurrent.atomic")
-        || ApplicationCode.contains(type);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.determinism.RegionalDefaults;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheStateSynchronizer;
 import dev.pulsecache.http.ProcessHost;
@@ -110,7 +111,11 @@ public final class PulseProcess implements AutoCloseable {
                         createLogFactory(history)));
           };
       host.addCloseAction(role::close);
+      if (role instanceof ServiceRole service) {
+        host.addCloseAction(RegionalDefaults.addListener(service.node()::dropResults)::run);
+      }
       if (role instanceof ReplicaRole(StoreNode node)) {
+        host.addCloseAction(RegionalDefaults.addListener(node::dropInitialValues)::run);
         if (history != null) {
           history.recordStart();
         }

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Application;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.http.AdminClient;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,16 @@ final class UntrackedCluster implements AutoCloseable {
   static final ReadEndpoint<Integer, Integer> OUTER =
       ReadEndpoint.of("shop.get_outer", Integer.class, Integer.class);
 
+  /** This and the next two return the default time zone's offset in milliseconds. */
+  static final ReadEndpoint<Integer, Integer> OFFSET =
+      ReadEndpoint.of("admin.get_offset", Integer.class, Integer.class);
+
+  static final ReadEndpoint<Integer, Integer> INITIAL_OFFSET =
+      ReadEndpoint.of("admin.get_initial_offset", Integer.class, Integer.class);
+  static final ReadEndpoint<Integer, Integer> OUTER_OFFSET =
+      ReadEndpoint.of("shop.get_offset", Integer.class, Integer.class);
+  private static final Table<Integer> OFFSETS = Table.of("offsets", Integer.class);
+
   public static final class CounterApplication implements Application {
     @Override
     public void register(Registry registry) {
@@ -44,6 +56,12 @@ final class UntrackedCluster implements AutoCloseable {
       registry.addRead(UNTRACKED, (_, _) -> counter.incrementAndGet());
       registry.addRead(INNER, (_, key) -> key);
       registry.addRead(OUTER, (context, key) -> context.call(INNER, key));
+      registry.addRead(OFFSET, (_, _) -> TimeZone.getDefault().getOffset(0));
+      registry.addRead(OUTER_OFFSET, (context, key) -> context.call(OFFSET, key));
+      registry.addInitialValues(OFFSETS, _ -> TimeZone.getDefault().getOffset(0));
+      registry.addRead(
+          INITIAL_OFFSET,
+          (context, key) -> context.getStore().get(OFFSETS.getKey(key)).orElseThrow());
     }
   }
 
@@ -64,6 +82,10 @@ final class UntrackedCluster implements AutoCloseable {
 
   /** The cluster file is in {@code directory}, but the instances do not read it. */
   UntrackedCluster(Path directory) {
+    this(directory, /* auditSampleRate= */ 1);
+  }
+
+  UntrackedCluster(Path directory, int auditSampleRate) {
     clusterFile = directory.resolve("cluster.yaml");
     List<Map<String, String>> replicas = new ArrayList<>();
     for (String id : REPLICA_IDS) {
@@ -80,7 +102,7 @@ final class UntrackedCluster implements AutoCloseable {
                     "store",
                     Map.of("shards", List.of(Map.of("replicas", replicas))),
                     "audit_sample_rate",
-                    1,
+                    auditSampleRate,
                     "services",
                     Map.of(
                         "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),

@@ -196,10 +196,11 @@ final class BatchEvaluator {
   private void checkInitialVersion(RowKey key, int version, Map<RowKey, KeyValue> writeRows) {
     InitialValueFunction function = registry.findInitialValueFunction(key.bytes());
     if (function != null
-        && function.tableVersion() > version
+        && function.getTableVersion() > version
         && readStoredValue(key, writeRows) == null) {
       new RowStamp(version, 0)
-          .checkVersion(new RowStamp(function.tableVersion(), 0), Key.decodeTableName(key.bytes()));
+          .checkVersion(
+              new RowStamp(function.getTableVersion(), 0), Key.decodeTableName(key.bytes()));
     }
   }
 

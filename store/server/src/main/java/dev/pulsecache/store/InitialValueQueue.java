@@ -26,7 +26,7 @@ final class InitialValueQueue {
   /** It is evaluated after it has got its value, or else shed. */
   interface Get extends ReadQueue.Read {
     /** {@code answer} is the value, or the failure to compute it. */
-    void setInitialValue(WriteReply answer);
+    void setInitialValue(WriteReply answer, boolean isDeterministic);
   }
 
   private static final class Computation {
@@ -34,9 +34,15 @@ final class InitialValueQueue {
     final long arrivalNs;
     final List<Get> gets = new ArrayList<>(1);
     boolean hasTimedOut;
+    volatile boolean isStarted;
 
-    /** Published through {@link #finishedComputations}. */
+    /** The number of leading {@link #gets} that arrived before the function started. */
+    int earlyGetCount;
+
+    /** Published through {@link #finishedComputations}, like {@link #isDeterministic}. */
     @Nullable WriteReply answer;
+
+    boolean isDeterministic = true;
 
     Computation(RowKey key, long arrivalNs) {
       this.key = key;
@@ -45,10 +51,19 @@ final class InitialValueQueue {
 
     void answerGets(WriteReply reply) {
       for (Get get : gets) {
-        get.setInitialValue(reply);
+        get.setInitialValue(reply, isDeterministic);
         get.evaluateRead();
       }
       gets.clear();
+      earlyGetCount = 0;
+    }
+
+    /** Removes the gets that may not share a value whose inputs can have changed before them. */
+    List<Get> removeLateGets() {
+      List<Get> lateGets = gets.subList(isDeterministic ? gets.size() : earlyGetCount, gets.size());
+      List<Get> removedGets = List.copyOf(lateGets);
+      lateGets.clear();
+      return removedGets;
     }
   }
 
@@ -66,12 +81,18 @@ final class InitialValueQueue {
 
   void addGet(RowKey key, Get get) {
     Computation computation = computations.get(key);
+    boolean isNew = computation == null;
     if (computation == null) {
       computation = new Computation(key, context.clock().getMonotonicNs());
       computations.put(key, computation);
-      pendingComputations.add(computation);
     }
     computation.gets.add(get);
+    if (!computation.isStarted) {
+      computation.earlyGetCount = computation.gets.size();
+    }
+    if (isNew) {
+      pendingComputations.add(computation);
+    }
     if (computation.hasTimedOut) {
       computation.answerGets(FunctionFailures.describeTimeout(function.name()));
     }
@@ -84,6 +105,9 @@ final class InitialValueQueue {
     }
     for (Computation next; (next = finishedComputations.poll()) != null; ) {
       computations.remove(next.key);
+      for (Get lateGet : next.removeLateGets()) {
+        addGet(next.key, lateGet);
+      }
       next.answerGets(requireNonNull(next.answer));
     }
     if (pendingComputations.isEmpty()) {
@@ -142,7 +166,8 @@ final class InitialValueQueue {
       long endNs = context.clock().getMonotonicNs() + ReadQueue.TIME_SLICE_NS;
       for (Computation next; (next = pendingComputations.poll()) != null; ) {
         current = next;
-        next.answer = computeAnswer(next.key.bytes());
+        next.isStarted = true;
+        next.answer = computeAnswer(next);
         finishedComputations.add(next);
         if (context.clock().getMonotonicNs() >= endNs) {
           return;
@@ -150,9 +175,11 @@ final class InitialValueQueue {
       }
     }
 
-    private WriteReply computeAnswer(byte[] key) {
+    private WriteReply computeAnswer(Computation computation) {
       try {
-        byte[] value = function.computeValue(key);
+        var result = function.computeCheckedValue(computation.key.bytes());
+        byte[] value = result.bytes();
+        computation.isDeterministic = result.isDeterministic();
         StoreLimits.checkSize("value length in bytes", value.length, StoreLimits.MAX_VALUE_BYTES);
         return new WriteReply(Status.OK, value);
       } catch (Throwable e) {

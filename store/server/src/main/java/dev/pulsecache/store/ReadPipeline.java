@@ -169,6 +169,8 @@ final class ReadPipeline {
   private final class PendingGet extends PendingRead implements InitialValueQueue.Get, OriginRead {
     private Status status = Status.OK;
     private @Nullable WriteReply initialValue;
+    private boolean isInitialValueDeterministic;
+    private boolean hasUntrackedInput;
 
     /** Set if the last {@link #readBody} lacked the initial value. */
     private @Nullable InitialValueQueue awaitedQueue;
@@ -201,6 +203,7 @@ final class ReadPipeline {
     @Override
     public byte[] readBody() {
       awaitedQueue = null;
+      hasUntrackedInput = false;
       WriteReply answer;
       try {
         answer = readAnswer(call.argument());
@@ -220,6 +223,10 @@ final class ReadPipeline {
       if (value != null) {
         return new WriteReply(Status.OK, value);
       } else if (initialValue != null) {
+        hasUntrackedInput =
+            !isInitialValueDeterministic
+                || requireNonNull(context.registry().findInitialValueFunction(key))
+                    .hasChangedDefaults();
         return initialValue;
       } else if (RowTable.hasPrefix(key, RECOVERY_EPOCH_PREFIX)) {
         return new WriteReply(
@@ -254,7 +261,13 @@ final class ReadPipeline {
     }
 
     @Override
-    public void setInitialValue(WriteReply value) {
+    public boolean hasUntrackedInput() {
+      return hasUntrackedInput;
+    }
+
+    @Override
+    public void setInitialValue(WriteReply value, boolean isDeterministic) {
+      isInitialValueDeterministic = isDeterministic;
       initialValue = value;
     }
   }

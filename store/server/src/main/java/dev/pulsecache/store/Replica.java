@@ -309,6 +309,15 @@ final class Replica implements StateMachine {
     return leaderTerm;
   }
 
+  /** Runs {@code onRevoked} when no client serves a row that it has read from this replica. */
+  void revokeAllResults(Runnable onRevoked) {
+    if (leaderTerm == null) {
+      onRevoked.run();
+    } else {
+      leaderTerm.manager.revokeAllResults(onRevoked);
+    }
+  }
+
   List<HotKey> listHotKeys(int maxCount) {
     return leaderTerm == null ? List.of() : leaderTerm.manager.listHotKeys(maxCount);
   }

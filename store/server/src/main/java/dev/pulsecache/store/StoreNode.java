@@ -30,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a store shard, on one event loop. Thread-safe. */
@@ -318,6 +319,23 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Returns the most written keys of the current term, or none on a follower. */
   public CompletableFuture<List<HotKey>> listHotKeys(int maxCount) {
     return loop.submit(() -> replica.listHotKeys(maxCount));
+  }
+
+  /**
+   * Revokes the cached initial values after the default locale or time zone has changed, and waits
+   * until no client serves one. It must not be called on the event loop.
+   *
+   * @throws java.util.concurrent.CompletionException after a timeout, when all leases have expired
+   */
+  public void dropInitialValues() {
+    if (!context.registry().getInitialValueFunctions().isEmpty()) {
+      var revoked = new CompletableFuture<@Nullable Void>();
+      loop.execute(
+          () -> replica.runOrStop(() -> replica.revokeAllResults(() -> revoked.complete(null))));
+      ClusterConfig config = context.config();
+      long timeoutNs = config.requestTimeout().toNanos() + config.lease().leaseDurationNs();
+      revoked.orTimeout(timeoutNs, TimeUnit.NANOSECONDS).join();
+    }
   }
 
   /** Returns the statistics of the current term's origin manager, or null on a follower. */

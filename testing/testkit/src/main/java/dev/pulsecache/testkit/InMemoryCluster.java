@@ -6,6 +6,7 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.determinism.RegionalDefaults;
 import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.inmemory.CostModel;
 import dev.pulsecache.inmemory.InMemoryLogFactory;
@@ -15,6 +16,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.InitialValueFunction;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.CheckedHandler;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -63,6 +66,9 @@ final class InMemoryCluster implements AutoCloseable {
   private final LongSupplier wallClockMs;
   private final Duration timeout;
   private final Collection<Registration<?, ?>> registrations;
+  private final Collection<InitialValueFunction> initialValueFunctions;
+  private final AtomicBoolean hasPendingClear = new AtomicBoolean();
+  private final Runnable listenerRemoval;
   private int nextPort = 1;
 
   /** The store takes its functions from {@code registry}. */
@@ -74,6 +80,7 @@ final class InMemoryCluster implements AutoCloseable {
     this.wallClockMs = wallClockMs;
     this.timeout = timeout;
     this.registrations = registrations;
+    this.initialValueFunctions = registry.getInitialValueFunctions();
     ClusterConfig config = createConfig(registrations);
     var logFactory = new InMemoryLogFactory();
     try {
@@ -103,6 +110,24 @@ final class InMemoryCluster implements AutoCloseable {
     }
     simulation.runFor(START_DURATION);
     leaseAllLinks();
+    listenerRemoval = RegionalDefaults.addListener(this::requestClear);
+  }
+
+  /** Thread-safe. It cannot wait, because the loops run only inside this cluster's methods. */
+  private void requestClear() {
+    nodesByService
+        .values()
+        .forEach(
+            node -> {
+              var _ = node.clearCache(_ -> true);
+            });
+    hasPendingClear.set(true);
+  }
+
+  private void finishPendingClear() {
+    if (hasPendingClear.getAndSet(false)) {
+      simulation.runFor(RENEWAL_DURATION);
+    }
   }
 
   private void leaseAllLinks() {
@@ -117,7 +142,7 @@ final class InMemoryCluster implements AutoCloseable {
     }
   }
 
-  /** Returns a line for each member outside the allowlist that a read handler has used. */
+  /** Returns a line for each member outside the allowlist that cached code has used. */
   String describeViolations() {
     var lines = new StringBuilder();
     for (Registration<?, ?> registration : registrations) {
@@ -128,15 +153,22 @@ final class InMemoryCluster implements AutoCloseable {
         }
       }
     }
+    for (InitialValueFunction function : initialValueFunctions) {
+      for (Violation violation : function.listViolations()) {
+        lines.append("\n  the function %s: %s".formatted(function.name(), violation.message()));
+      }
+    }
     return lines.toString();
   }
 
   @Nullable Outcome findHit(CallKey key) {
+    finishPendingClear();
     return getNode(key).findHit(getEndpoint(key), key);
   }
 
   /** Runs a write, or a read that is not cached. */
   Outcome invoke(CallKey key) {
+    finishPendingClear();
     var outcome = new CompletableFuture<Outcome>();
     getNode(key).invoke(getEndpoint(key), key, timeout.toNanos(), null, outcome::complete);
     long startNs = System.nanoTime();
@@ -172,6 +204,7 @@ final class InMemoryCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    listenerRemoval.run();
     nodesByService.values().forEach(ServiceNode::close);
     replicas.forEach(StoreNode::close);
     simulation.close();

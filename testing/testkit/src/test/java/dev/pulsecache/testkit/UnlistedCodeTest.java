@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Application;
 import dev.pulsecache.api.Identity;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UnauthenticatedException;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The kit gives the verdicts of production, with no JVM option. */
@@ -82,6 +85,61 @@ class UnlistedCodeTest {
         TestKit.start(registry -> registry.addRead(endpoint, (_, _) -> new Receipt(1)))) {
       assertThatThrownBy(() -> kit.assertInvalidated(endpoint, "a", () -> {}))
           .hasMessageContaining("java.lang.System.nanoTime");
+    }
+  }
+
+  private static TestKit startWithInitialPrices(Function<Key<Integer>, Integer> function) {
+    return TestKit.start(
+        registry -> {
+          registry.addInitialValues(PRICES, function);
+          registry.addRead(
+              GET_PRICE,
+              (context, sku) -> context.getStore().get(PRICES.getKey(sku)).orElseThrow());
+        });
+  }
+
+  @Test
+  void cachesDeterministicInitialValue() {
+    try (TestKit kit = startWithInitialPrices(key -> key.getString(0).length())) {
+      kit.call(GET_PRICE, "milk");
+
+      assertThat(kit.assertHit(GET_PRICE, "milk")).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void doesNotCacheInitialValueOfSharedStateUntilRowIsWritten() {
+    try (TestKit kit = startWithInitialPrices(_ -> permits.availablePermits())) {
+      assertThat(kit.call(GET_PRICE, "milk")).isEqualTo(0);
+      permits.release();
+
+      assertThatThrownBy(() -> kit.assertHit(GET_PRICE, "milk"))
+          .hasMessageContainingAll("table prices", "UnlistedCodeTest.permits");
+      assertThat(kit.call(GET_PRICE, "milk")).isEqualTo(1);
+      kit.put(PRICES.getKey("milk"), 120);
+      kit.call(GET_PRICE, "milk");
+      assertThat(kit.assertHit(GET_PRICE, "milk")).isEqualTo(120);
+    }
+  }
+
+  @Test
+  void dropsResultsAtChangeOfDefaultLocale() {
+    var endpoint = ReadEndpoint.of("prices.format_price", Double.class, String.class);
+    Locale original = Locale.getDefault();
+    Locale.setDefault(Locale.US);
+    try (TestKit kit =
+        TestKit.start(
+            registry -> registry.addRead(endpoint, (_, price) -> "%.1f".formatted(price)))) {
+      kit.call(endpoint, 1.5);
+      assertThat(kit.assertHit(endpoint, 1.5)).isEqualTo("1.5");
+
+      Locale.setDefault(Locale.GERMANY);
+      assertThat(kit.call(endpoint, 1.5)).isEqualTo("1,5");
+      assertThat(kit.assertHit(endpoint, 1.5)).isEqualTo("1,5");
+      Locale.setDefault(Locale.US);
+      assertThat(kit.call(endpoint, 1.5)).isEqualTo("1.5");
+    } finally {
+      Locale.setDefault(original);
     }
   }
 

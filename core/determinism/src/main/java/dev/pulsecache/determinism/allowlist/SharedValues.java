@@ -101,6 +101,11 @@ public final class SharedValues {
     return mutableClass;
   }
 
+  /** Returns whether {@link #findMutableClass} examines the elements of {@code object}. */
+  public boolean isImmutableContainer(Object object) {
+    return layouts.get(object.getClass()).category == Category.CONTAINER;
+  }
+
   /** Tells the application's own state from a library's object, which an expiry may account for. */
   public static boolean holdsApplicationState(
       Class<?> type, Predicate<Class<?>> isApplicationClass) {

@@ -59,7 +59,6 @@ public final class Caller {
 
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
   private final ExternalReadTracker externalReads = new ExternalReadTracker(this);
-  private final RegionalDefaults regionalDefaults = new RegionalDefaults();
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
   private final RandomGenerator random;
@@ -170,9 +169,6 @@ public final class Caller {
     clockMonitor.recordTick(nowNs);
     if (clockMonitor.pollBackwardStep()) {
       manager.clear(_ -> true, () -> {}); // An expiry is only an upper bound on the time.
-    }
-    if (regionalDefaults.pollChange()) {
-      manager.clear(_ -> true, () -> {});
     }
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
