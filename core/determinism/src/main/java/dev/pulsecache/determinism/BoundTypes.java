@@ -178,8 +178,10 @@ final class BoundTypes {
     }
   }
 
+  /** Beans implement the frameworks' interfaces, whose default getters read no input. */
   private static boolean isLibraryInterface(Class<?> type) {
     return type.isInterface()
+        && !type.getName().matches("(org\\.springframework|jakarta)\\..*")
         && !ApplicationCode.isJdkClass(type)
         && !ApplicationCode.contains(type);
   }
