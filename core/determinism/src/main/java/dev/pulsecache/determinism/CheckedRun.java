@@ -26,7 +26,7 @@ public final class CheckedRun {
       new Violation(
           Violation.Kind.UNCHECKED_CODE, "<clinit>", "A static initializer threw an exception.");
 
-  /** Such an object outlives the run that happens to create it, so it is shared from the start. */
+  /** If the library creates such an object, it outlives the run, so it is shared from the start. */
   private static final ClassValue<Boolean> IS_RETAINED_BY_LIBRARY =
       new ClassValue<>() {
         @Override
@@ -74,6 +74,10 @@ public final class CheckedRun {
   private @Nullable Set<Object> codecOwners;
   private volatile @Nullable Violation firstViolation;
   private volatile boolean isStopped;
+
+  /** Set while the run's own code, and not Jackson, constructs an extension of Jackson. */
+  volatile @Nullable Class<?> createdExtensionClass;
+
   private volatile boolean hasMapper;
   private volatile @Nullable Class<?> sharedMutableClass;
   volatile boolean recordsAllAllocations;
@@ -151,6 +155,9 @@ public final class CheckedRun {
 
   void addAllocatedObject(Object object) {
     if (!IS_RETAINED_BY_LIBRARY.get(object.getClass())) {
+      addObject(object, Origin.ALLOCATED);
+    } else if (object.getClass() == createdExtensionClass) {
+      createdExtensionClass = null;
       addObject(object, Origin.ALLOCATED);
     }
   }

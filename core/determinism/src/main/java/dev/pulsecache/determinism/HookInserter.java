@@ -145,7 +145,8 @@ final class HookInserter implements CodeTransform {
       }
       case InvokeInstruction call -> instrumentCall(code, call);
       case InvokeDynamicInstruction call -> {
-        MethodReference.listTargets(call).forEach(target -> insertCallHook(code, target));
+        MethodReference.listTargets(call)
+            .forEach(target -> insertCallHook(code, target, "linkCall"));
         code.with(element);
         if (Captures.areChecked
             && MethodReference.isLambda(call)
@@ -167,7 +168,8 @@ final class HookInserter implements CodeTransform {
 
   private void instrumentCall(CodeBuilder code, InvokeInstruction call) {
     if (!isDiscardedIncrement(index) && !logGuardIndexes.get(index)) {
-      insertCallHook(code, call.method());
+      boolean isCreation = uninitializedCount > 0 && call.name().equalsString(INIT_NAME);
+      insertCallHook(code, call.method(), isCreation ? "linkCreation" : "linkCall");
     }
     code.with(call);
     if (call.name().equalsString(INIT_NAME)) {
@@ -184,7 +186,7 @@ final class HookInserter implements CodeTransform {
     }
   }
 
-  private void insertCallHook(CodeBuilder code, MemberRefEntry target) {
+  private void insertCallHook(CodeBuilder code, MemberRefEntry target, String bootstrapName) {
     String owner = target.owner().asInternalName();
     boolean isOwnMethod =
         target.owner().equals(model.thisClass())
@@ -194,7 +196,7 @@ final class HookInserter implements CodeTransform {
                         own.methodName().equals(target.name())
                             && own.methodType().equals(target.type()));
     if (!isOwnMethod && !owner.startsWith("[") && !owner.startsWith(LISTENER_CLASS_PREFIX)) {
-      code.invokedynamic(describeHook("linkCall", MTD_void, target));
+      code.invokedynamic(describeHook(bootstrapName, MTD_void, target));
     }
   }
 

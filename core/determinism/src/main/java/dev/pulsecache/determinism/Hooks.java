@@ -49,6 +49,21 @@ public final class Hooks {
         : new ConstantCallSite(RUN.bindTo((Runnable) use::checkCurrentRun));
   }
 
+  /** Links the hook before the constructor call of a {@code new} expression. */
+  public static CallSite linkCreation(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
+    if (!ApplicationCode.contains(owner) || !JacksonTypes.isExtension(owner)) {
+      return linkCall(caller, hookName, type, owner, name, descriptor, callerMethod);
+    }
+    return linkRunHook(run -> run.createdExtensionClass = owner);
+  }
+
   /** Links the hook before a field read. It takes the owner, or null for a static field. */
   public static CallSite linkRead(
       Lookup caller,
@@ -88,14 +103,18 @@ public final class Hooks {
   }
 
   private static CallSite linkTypeCheck(MethodType type, Location location, BoundTypes types) {
+    return types.isEmpty() ? linkEmpty(type) : linkRunHook(run -> run.checkTypes(location, types));
+  }
+
+  private static CallSite linkRunHook(Consumer<CheckedRun> action) {
     Runnable hook =
         () -> {
           CheckedRun run = CheckedRun.findCurrent();
           if (run != null) {
-            run.checkTypes(location, types);
+            action.accept(run);
           }
         };
-    return types.isEmpty() ? linkEmpty(type) : new ConstantCallSite(RUN.bindTo(hook));
+    return new ConstantCallSite(RUN.bindTo(hook));
   }
 
   /** Links the second hook in a constructor, which takes the new object. */

@@ -225,5 +225,6 @@ class ReflectiveAccessTest {
   void treatsSerializerAsSharedInRunThatCreatesIt() {
     assertThat(findMember(() -> MAPPER.writeValueAsString(new Numbered("a"))))
         .isEqualTo(NumberingSerializer.class.getName() + ".count");
+    assertThat(findMember(() -> new NumberingSerializer().count)).isNull();
   }
 }

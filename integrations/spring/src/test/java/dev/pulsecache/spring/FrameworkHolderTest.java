@@ -62,6 +62,17 @@ class FrameworkHolderTest {
 
   record Price(@JsonSerialize(using = RateSerializer.class) Integer cents) {}
 
+  /** {@link TestServices} declares this class, because a method's declaration covers no lambda. */
+  static class CountingSources {
+    static Mono<Integer> createSource(LongAdder callCount) {
+      return Mono.fromSupplier(
+          () -> {
+            callCount.increment();
+            return 1;
+          });
+    }
+  }
+
   static class RateListener {
     @Autowired private Rate rate;
 
@@ -122,11 +133,7 @@ class FrameworkHolderTest {
 
     @Bean
     static Mono<Integer> createCountingSource(LongAdder callCount) {
-      return Mono.fromSupplier(
-          () -> {
-            callCount.increment();
-            return 1;
-          });
+      return CountingSources.createSource(callCount);
     }
 
     @Bean

@@ -37,7 +37,7 @@ final class TestServices implements AutoCloseable {
           "org.springframework.boot.json.**",
           CallController.class.getName() + ".callUrl",
           ContextController.class.getName() + ".getTenantByReflection",
-          FrameworkHolderTest.HolderController.class.getName() + ".createCountingSource",
+          FrameworkHolderTest.CountingSources.class.getName() + ".*",
           NativeInputTest.NativeController.class.getName() + ".logDuration",
           ObservedRequestTest.CarrierController.class.getName() + ".*",
           TaskTest.TaskController.class.getName() + ".readInCoroutine",
