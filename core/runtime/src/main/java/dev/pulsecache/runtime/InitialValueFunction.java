@@ -41,7 +41,7 @@ public final class InitialValueFunction {
   }
 
   /** Returns a name for messages, which no update function has. */
-  public String name() {
+  public String getName() {
     return name;
   }
 

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -86,17 +85,8 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
     return serviceNode.getConfig().requestTimeout().toNanos();
   }
 
-  /** Drops every result, including those being computed, and waits until the callers have. */
   void dropResults() {
-    if (!serviceNode.getTermination().isDone()) {
-      serviceNode
-          .clearCache(_ -> true)
-          .thenCompose(_ -> serviceNode.awaitRevocations())
-          .orTimeout(
-              getTimeoutNs() + serviceNode.getConfig().lease().leaseDurationNs(),
-              TimeUnit.NANOSECONDS)
-          .join();
-    }
+    serviceNode.dropResults();
   }
 
   /** Like {@link #dropResults}, but inside an instrumented method, which must not fail. */

@@ -109,7 +109,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
         initialValues = context.registry().findInitialValueFunction(operation.operand().key());
       }
     }
-    return initialValues == null ? null : initialValues.name();
+    return initialValues == null ? null : initialValues.getName();
   }
 
   /**

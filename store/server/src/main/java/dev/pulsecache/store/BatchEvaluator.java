@@ -233,7 +233,7 @@ final class BatchEvaluator {
     if (function == null) {
       return null;
     }
-    functionListener.accept(function.name(), key);
+    functionListener.accept(function.getName(), key);
     return function.computeValue(key.bytes());
   }
 

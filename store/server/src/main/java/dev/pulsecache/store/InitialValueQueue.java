@@ -94,7 +94,7 @@ final class InitialValueQueue {
       pendingComputations.add(computation);
     }
     if (computation.hasTimedOut) {
-      computation.answerGets(FunctionFailures.describeTimeout(function.name()));
+      computation.answerGets(FunctionFailures.describeTimeout(function.getName()));
     }
   }
 
@@ -117,10 +117,10 @@ final class InitialValueQueue {
     if (isCongested) {
       shedOverdueGets(nowNs);
     }
-    if (context.functions().isDisabled(function.name())) {
+    if (context.functions().isDisabled(function.getName())) {
       for (Computation next; (next = pendingComputations.poll()) != null; ) {
         computations.remove(next.key);
-        next.answerGets(FunctionFailures.describeDisabled(function.name()));
+        next.answerGets(FunctionFailures.describeDisabled(function.getName()));
       }
     } else if (activeRuns.isEmpty() || nowNs - activeRuns.getLast().startNs > SLOW_RUN_NS) {
       // The number doubles, so that a key behind many slow ones is reached before it is shed.
@@ -189,7 +189,7 @@ final class InitialValueQueue {
 
     @Override
     public String getFunctionName() {
-      return function.name();
+      return function.getName();
     }
 
     @Override
@@ -209,7 +209,7 @@ final class InitialValueQueue {
       Computation computation = current;
       if (computation != null) {
         computation.hasTimedOut = true;
-        computation.answerGets(FunctionFailures.describeTimeout(function.name()));
+        computation.answerGets(FunctionFailures.describeTimeout(function.getName()));
       }
     }
   }

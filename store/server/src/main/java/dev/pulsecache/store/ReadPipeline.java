@@ -62,7 +62,7 @@ final class ReadPipeline {
     this.arrivedReads = new ReadQueue(context.clock());
     this.largeScans = new ReadQueue(context.clock());
     for (InitialValueFunction function : context.registry().getInitialValueFunctions()) {
-      initialValueQueues.put(function.name(), new InitialValueQueue(context, function));
+      initialValueQueues.put(function.getName(), new InitialValueQueue(context, function));
     }
   }
 
@@ -236,7 +236,7 @@ final class ReadPipeline {
       if (function == null) {
         return ABSENT;
       }
-      awaitedQueue = requireNonNull(initialValueQueues.get(function.name()));
+      awaitedQueue = requireNonNull(initialValueQueues.get(function.getName()));
       return DEFERRED;
     }
 

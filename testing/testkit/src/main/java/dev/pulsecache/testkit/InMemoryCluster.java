@@ -155,7 +155,7 @@ final class InMemoryCluster implements AutoCloseable {
     }
     for (InitialValueFunction function : initialValueFunctions) {
       for (Violation violation : function.listViolations()) {
-        lines.append("\n  the function %s: %s".formatted(function.name(), violation.message()));
+        lines.append("\n  the function %s: %s".formatted(function.getName(), violation.message()));
       }
     }
     return lines.toString();
