@@ -112,10 +112,10 @@ public final class PulseProcess implements AutoCloseable {
           };
       host.addCloseAction(role::close);
       if (role instanceof ServiceRole service) {
-        host.addCloseAction(RegionalDefaults.addListener(service.node()::dropResults)::run);
+        host.addCloseAction(RegionalDefaults.addListener(service.node()::dropResults));
       }
       if (role instanceof ReplicaRole(StoreNode node)) {
-        host.addCloseAction(RegionalDefaults.addListener(node::dropInitialValues)::run);
+        host.addCloseAction(RegionalDefaults.addListener(node::dropInitialValues));
         if (history != null) {
           history.recordStart();
         }
