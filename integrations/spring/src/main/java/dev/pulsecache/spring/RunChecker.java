@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 
@@ -20,6 +21,12 @@ import org.springframework.util.ClassUtils;
  * their proxies, bound collections and the objects of the key. Thread-safe.
  */
 final class RunChecker implements RunListener {
+  /** The members that expose the thread, or return a bean whose state is then not checked. */
+  private static final Pattern UNCOVERED_CALL =
+      Pattern.compile(
+          "java\\.lang\\.Thread\\.(?!sleep).*|jakarta\\.inject\\.Provider\\.get"
+              + "|org\\.springframework\\..*(\\.getBeans?(OfType|WithAnnotation)?|\\.Object(Factory|Provider)\\.\\w+)");
+
   private final TrackingScope scope;
   private final CodePolicy policy;
   private final CheckedRun run;
@@ -108,7 +115,7 @@ final class RunChecker implements RunListener {
   private static boolean isCoveredByExpiry(Violation violation) {
     Class<?> type = violation.mutableClass();
     return switch (violation.kind()) {
-      case UNLISTED_CALL -> !violation.member().matches("java\\.lang\\.Thread\\.(?!sleep).*");
+      case UNLISTED_CALL -> !UNCOVERED_CALL.matcher(violation.member()).matches();
       case SHARED_STATE ->
           type != null && !SharedValues.holdsApplicationState(type, ApplicationCode::contains);
       case UNCHECKED_CODE -> false;
@@ -180,12 +187,14 @@ final class RunChecker implements RunListener {
   void checkPart(@Nullable Object part, String ownerDescription) {
     Class<?> type = part == null ? null : run.findMutableClass(part);
     if (type != null) {
+      // Declaring a class of the JDK would exempt every shared instance of it.
+      String remedy =
+          KeyEncoder.isJdkClass(type) || type.isHidden()
+              ? "Make it immutable, or use it through a field with @PulseConstant."
+              : Profile.SPRING.describeDeclaration(type.getName() + ".*");
       String message =
           "It used %s, which holds a %s that is not known to be immutable. %s"
-              .formatted(
-                  ownerDescription,
-                  type.getTypeName(),
-                  Profile.SPRING.describeDeclaration(type.getName() + ".*"));
+              .formatted(ownerDescription, type.getTypeName(), remedy);
       handleViolation(new Violation(Violation.Kind.SHARED_STATE, type.getName(), message, type));
     }
   }

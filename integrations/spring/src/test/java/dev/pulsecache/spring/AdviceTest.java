@@ -20,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.DelegatingIntroductionInterceptor;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.context.ApplicationContext;
 import org.springframework.http.ResponseEntity;
 import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -75,6 +77,7 @@ class AdviceTest {
     /** Its data source is no bean, and might be a database in this process. */
     private final JdbcTemplate plainTemplate = new JdbcTemplate(new DriverManagerDataSource());
 
+    @Autowired private ApplicationContext context;
     private final RuleService rules;
     private final IntSupplier introduced;
 
@@ -92,6 +95,10 @@ class AdviceTest {
       return switch (kind) {
         case "expression" -> rules.readAfterExpression();
         case "bean-reference" -> rules.readAfterBeanReference();
+        case "lookup-with-expiry" -> {
+          PulseCache.expireAt(Instant.parse("2100-01-01T00:00:00Z"));
+          yield context.getBean("createLazyRates") == null ? 0 : 1;
+        }
         case "initializer" -> readStartTime();
         case "data-source" -> plainTemplate == null ? 0 : 1;
         case "constraint" -> rules.readAfterConstraint(Instant.EPOCH);
@@ -132,11 +139,14 @@ class AdviceTest {
     "bean-reference, shared_state, ConcurrentHashMap",
     "initializer, shared_state, initializer",
     "data-source, shared_state, DriverManagerDataSource",
+    "lookup-with-expiry, unlisted_call, getBean",
     "unknown, shared_state, DelegatingIntroductionInterceptor"
   })
   void namesInputThatLibraryReads(String kind, String reason, String className) throws IOException {
     assertThat(readUncached(reason, back, "/advice/inner/" + kind)).isEqualTo("1");
-    assertThat(explainLatestCall("readThroughAdvice")).contains(className, "pulse.trusted-calls");
+    assertThat(explainLatestCall("readThroughAdvice"))
+        .contains(className)
+        .containsAnyOf("pulse.trusted-calls", "@PulseConstant");
   }
 
   @Test
