@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class DeploymentCheckTest {
   private final List<ProcessHost> hosts = new ArrayList<>();
   private final AtomicInteger actionCount = new AtomicInteger();
+  private int addressCount;
   private final String productionFile = createClusterFile();
 
   DeploymentCheckTest() throws IOException {}
@@ -62,7 +63,7 @@ class DeploymentCheckTest {
     startStore(productionFile, 1);
 
     sendAction(
-        productionFile.replace("link: '127.0.0.1", "link: '127.0.0.2"),
+        productionFile.replace("link: '127.0.7.", "link: '127.0.8."),
         startInstance(productionFile));
 
     assertThat(actionCount).hasValue(1);
@@ -121,13 +122,17 @@ class DeploymentCheckTest {
     return ClusterFile.parse(clusterFile).getConfig();
   }
 
-  private static String createClusterFile() throws IOException {
+  /** The kernel may return one free port twice, so each address has a host of its own. */
+  private Address createAddress() throws IOException {
+    return new Address("127.0.7." + ++addressCount, GatewayProcess.findFreeAddress().port());
+  }
+
+  private String createClusterFile() throws IOException {
     List<String> replicas = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       replicas.add(
           "{id: store-%d, link: '%s', admin: '%s', raft: 'localhost:1%1$d', data_directory: data-%1$d}"
-              .formatted(
-                  index, GatewayProcess.findFreeAddress(), GatewayProcess.findFreeAddress()));
+              .formatted(index, createAddress(), createAddress()));
     }
     return "name: shop\nstore: {shards: [{replicas: " + replicas + "}]}";
   }
