@@ -16,6 +16,6 @@ if [[ ! -e $directory ]]; then
   git -C "$root" archive 2d9a8184 | tar -x -C "$directory"
 fi
 # The excluded classes use parts of the product that differ between the builds.
-find "$root/$service_path" -name '*.java' ! -name CpuWork.java ! -name TtlCache.java \
+find "$root/$service_path" -name '*.java' ! -name CpuWork.java ! -name TrustedCalls.java ! -name TtlCache.java \
   -exec cp -t "$directory/$service_path" {} +
 patch --directory "$directory" --strip 1 --forward --quiet <"$root/benchmarks/scripts/baseline-codec.patch"

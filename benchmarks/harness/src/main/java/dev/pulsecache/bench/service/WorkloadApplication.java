@@ -60,16 +60,7 @@ public final class WorkloadApplication implements Application {
   /** Registers the tables and handlers of {@code workload}, whose schema is {@code schema}. */
   public static void registerWorkload(
       Registry registry, Workload workload, WorkloadSchema schema, HandlerEnvironment environment) {
-    // The workload and its schema are constant, and a handler that draws a number is uncacheable.
-    registry.addTrustedCalls(
-        "dev.pulsecache.workload.**",
-        "dev.pulsecache.checker.history.**",
-        HandlerEnvironment.class.getName() + ".**",
-        CpuWork.class.getName() + ".*",
-        TtlCache.class.getName() + ".**",
-        // The runtime reads the clock that injects faults on a handler's thread.
-        "dev.pulsecache.bench.process.**",
-        WorkloadSchema.class.getName() + ".*");
+    TrustedCalls.declareTrustedCalls(registry);
     for (TableSpec table : workload.tables()) {
       registerTable(registry, table, schema.getTable(table));
     }
