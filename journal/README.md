@@ -114,6 +114,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [An independent check of the promises](independent-check.md)
 - [Faults against real processes](fault-campaign.md)
 - [How the benchmark measures](benchmark-method.md)
+- [The benchmark's codec](benchmark-codec.md)
 - [The goodput search](goodput-search.md)
 - [A harness for a run that can be made only once](multihost-harness.md)
 - [Simulating the real runtime at full size](scale-simulation.md)

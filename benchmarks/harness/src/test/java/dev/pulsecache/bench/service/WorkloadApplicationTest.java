@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkloadApplicationTest {
   private static final Workload STOREFRONT = readWorkload("../workloads/pullwick-peak.yaml");
@@ -27,15 +28,15 @@ class WorkloadApplicationTest {
   @ParameterizedTest
   @EnumSource
   void everyDeterministicReadIsCached(WorkloadCodec codec) {
-    Workload workload = readWorkload("../workloads/hotel-reservation.yaml");
-    var schema = new WorkloadSchema(workload, codec);
-    try (TestKit kit = startKit(workload, schema)) {
-      for (EndpointSpec spec : workload.endpoints()) {
-        if (!spec.isWrite() && spec.isDeterministic()) {
-          assertCached(kit, schema.getEndpoint(spec), createArguments(spec));
-        }
-      }
-    }
+    assertEveryReadIsCached(readWorkload("../workloads/hotel-reservation.yaml"), codec);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After the other reads, the test kit's leases lag for gateway.get_category",
+      withExceptions = AssertionError.class)
+  void theTestKitCachesEveryReadOfADeepCallGraph() {
+    assertEveryReadIsCached(STOREFRONT, WorkloadCodec.DEFAULT);
   }
 
   @Test
@@ -87,6 +88,17 @@ class WorkloadApplicationTest {
       throws InterruptedException {
     return new Interpreter(schema, endpoint.spec, context, HandlerEnvironment.SYSTEM, null)
         .runHandler(endpoint, endpoint.requestFormat.createMessage(createArguments(endpoint.spec)));
+  }
+
+  private static void assertEveryReadIsCached(Workload workload, WorkloadCodec codec) {
+    var schema = new WorkloadSchema(workload, codec);
+    try (TestKit kit = startKit(workload, schema)) {
+      for (EndpointSpec spec : workload.endpoints()) {
+        if (!spec.isWrite() && spec.isDeterministic()) {
+          assertCached(kit, schema.getEndpoint(spec), createArguments(spec));
+        }
+      }
+    }
   }
 
   private static <Q, R> void assertCached(
