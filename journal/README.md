@@ -6,6 +6,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 ## Correctness by construction
 
 - [The content of the allowlist](allowlist.md)
+- [Probing the closed set for wrong answers](closed-set-probes.md)
 - [Checking a type once](encoded-state.md)
 - [Row stamps](row-stamps.md)
 - [Values that two versions share](row-evolution.md)
