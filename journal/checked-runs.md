@@ -46,7 +46,7 @@ hit. Most had one cause: a library reaches the application's objects by reflecti
 | A mapper with mix-ins or field visibility did the same. | A handler's run may use a shared mapper or a shared mutable object, but not both. | Requiring deep immutability everywhere refuses each handler that captures `this` in a class with a counter. Inspecting a mapper's configuration cannot cover its modules. |
 | `values()`, `valueOf` and decoding gave enum constants without a field read. | Obtaining an enum's type obtains all of its constants. | |
 | The run that first created a serializer owned it. | A run owns an object with a supertype from Jackson only if its own `new` created it. | Owning none failed two Spring tests, whose methods configure their own serializer. |
-| A true `@PulseConstant` on a list hid the clocks and method references in it. | A declaration covers the containers, and their elements are still checked. | A list of forbidden element types would be a detector. |
+| A true `@PulseConstant` on a list hid the clocks and method references in it. | A declaration covers the containers, and their elements are still checked. The first version did not look into a declared record, which the tester also found. | A list of forbidden element types would be a detector. |
 
 The rule about inherited default getters first refused every controller that implements `WebMvcConfigurer`, so it exempts the interfaces of
 Spring and Jakarta. The rule about mappers is not applied to Spring. Every bean is mutable there, so each method that uses a mapper would miss.

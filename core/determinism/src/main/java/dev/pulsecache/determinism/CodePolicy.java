@@ -115,7 +115,7 @@ public final class CodePolicy {
 
   private @Nullable Inspection findInspection(Object value, boolean isDeclared) {
     if (isDeclared) {
-      return ValueInspector.isContainer(value)
+      return ValueInspector.hasUncheckedParts(value)
           ? permittedConstants.get(value)
           : Inspection.UNRESTRICTED;
     }
@@ -127,7 +127,7 @@ public final class CodePolicy {
     return inspectValue(value, isTracked, /* isDeclared= */ false);
   }
 
-  /** If {@code isDeclared}, it checks only the elements of an array or a collection. */
+  /** If {@code isDeclared}, it checks only the parts of a container, a record or a lambda. */
   Inspection inspectValue(Object value, Predicate<Object> isTracked, boolean isDeclared) {
     Inspection inspection = findInspection(value, isDeclared);
     if (inspection == null) {

@@ -152,11 +152,10 @@ final class FieldAccess {
   /** A declaration covers an array or a collection, but not a clock or a function in it. */
   private static boolean mayHoldDeclaredElements(Field field) {
     Class<?> type = field.getType();
+    Class<?> elementType = type.isArray() ? type.componentType() : type;
     return SharedValues.isDeclaredConstant(field)
-        && (Object[].class.isAssignableFrom(type)
-            || Iterable.class.isAssignableFrom(type)
-            || Map.class.isAssignableFrom(type)
-            || type == Object.class);
+        && !elementType.isPrimitive()
+        && elementType != String.class;
   }
 
   static boolean declaresField(Class<?> type, String name) {

@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -148,7 +149,15 @@ final class ValueInspector {
     return isTrackedPart;
   }
 
-  static boolean isContainer(Object value) {
+  /** Returns whether a run can reach the parts of {@code value} without passing a hook. */
+  static boolean hasUncheckedParts(Object value) {
+    Class<?> type = value.getClass();
+    return isContainer(value)
+        || value instanceof Optional
+        || ((type.isRecord() || type.isHidden()) && ApplicationCode.contains(type));
+  }
+
+  private static boolean isContainer(Object value) {
     return value.getClass().isArray()
         || ((value instanceof Collection || value instanceof Map)
             && ApplicationCode.isJdkClass(value.getClass()));

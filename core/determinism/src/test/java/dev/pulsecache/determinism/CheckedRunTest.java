@@ -168,6 +168,8 @@ class CheckedRunTest {
     @PulseConstant static final List<Line> LINES = new ArrayList<>(List.of(MUTABLE_LINE));
     @PulseConstant static final Rule[] RULES = {new Rule(Clock.systemUTC())};
     static final Map<String, LongSupplier> SUPPLIERS = new HashMap<>(Map.of("now", CLOCK));
+    @PulseConstant static final Rule RULE = RULES[0];
+    @PulseConstant static final Line LINE = MUTABLE_LINE;
 
     record Rule(Clock clock) {}
   }
@@ -175,6 +177,8 @@ class CheckedRunTest {
   @Test
   void checksElementsOfDeclaredContainer() {
     assertThat(findMember(() -> Constants.LINES.getFirst().names())).isNull();
+    assertThat(findMember(() -> Constants.LINE.names())).isNull();
+    assertThat(findMember(() -> Constants.RULE.clock())).isEqualTo(PREFIX + "$Constants.RULE");
     assertThat(findViolation(() -> Constants.RULES[0].clock().instant()).message())
         .contains("Constants.RULES", "SystemClock");
     assertThat(findMember(() -> Constants.SUPPLIERS, PREFIX + ".Constants.SUPPLIERS"))
