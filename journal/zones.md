@@ -52,3 +52,22 @@ runs show the protocol's delays and not a lack of capacity. Before the fault, re
 | | Slow | 17.6 | 0.66% | 1,172 | 0 | 52 |
 
 No run meets every objective. A zone that is only cut off from its peers keeps its share of the requests and fails them for as long as the fault lasts. A slow zone is the other lasting case.
+
+### Real processes
+
+One run of the storefront at `5ff653df` on a 32-core AMD EPYC machine: 152 processes on 24 cores, at 16,000 requests/s, with `--zones 3 --zone-round-trip 2ms --rate-factor 4 --codec padding`. The same zone had four faults of
+20 s, at seconds 100, 135, 170 and 210, so each fault found caches that the previous one had changed. All 3,360,717 replies were checked. Before the faults, read p99 was 34 ms and the servers used 17.6 cores. Over the whole run, 50% of the bytes between services crossed zones.
+
+| Fault | Lost checkout-seconds | Outage: errors | Outage: read p99, ms | Return: errors | Return: read p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Pause | 14.0 | 16.6% | 3,883 | 0 | 2,933 |
+| Slow | 4.5 | 0.001% | 1,139 | 0 | 66 |
+| Partition | 11.9 | 40.3% | 21 | 6.2% | 2,703 |
+| Crash | 3.2 | 0 | 67 | 16.5% | 3,031 |
+
+**The cold return still hurts with separate cores.** The zone's 50 JVMs needed 38 s on their 8 cores to become ready. Nothing failed during the first 25 s of that; errors began at about the time when the new processes became ready, and had not ended when the traffic did.
+
+This run has limits. The goodput of three zones was not searched, and 16,000 requests/s is probably above 60% of it, because the load needed more than the 16 cores that two zones have. The generator's send delay had a p99 of 3.5 s. That includes waits for new
+connections, so part of the latency during the faults may be the generator's; this was not traced. The fault overlays were not run one by one, and neither were isolation, the default codec or ticket sales at this size. To repeat it for one fault:
+
+    bin/pulse bench benchmarks/workloads/{pullwick-peak,zones/zone-pause}.yaml --zones 3 --zone-round-trip 2ms --rate-factor 4 --codec padding
