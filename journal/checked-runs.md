@@ -64,6 +64,22 @@ that read them would refuse `String.format`. Spring's hook on `setDefault` moved
 `Locale.setDefault(Category, Locale)`, after which the other overload assigns the main default, so it now covers all overloads. A replica
 stops caching initial values after a change, since its successor would keep results that were computed with other defaults.
 
+## Cold start
+
+The previous release and this one ran alternately on four cores of a loaded machine.
+
+| Measurement | Previous release | With the checks |
+|---|---|---|
+| `pulse up` of the quickstart, four runs | 10.3 to 11.5 s | 10.2 to 11.6 s |
+| Its first read | 116 to 144 ms | 85 to 115 ms |
+| `no-reuse` with one instance per service, at 100 requests/s for the first 6 s: read p50 of three runs | 40, 61 and 41 ms | 913, 356 and 410 ms |
+| Its slowest read | 1.8, 2.1 and 2.1 s | 3.8, 3.2 and 3.1 s |
+
+Without the start-up cache, the agent takes 55 to 79 ms of CPU time at start, both allowlists 88 to 129 ms, and the checked registration 100
+to 124 ms, of the 7 s that a process needs. So they are not worth changing. The first requests of the benchmark's interpreter are slower by 1 to
+2 s along a chain of four services. The likely cause is that its classes are instrumented, and their hooks linked, at first use. No profile
+confirms that, and it is not fixed. The benchmark kills its processes, so a flight recording that is written at exit stays empty.
+
 ## Wrong guesses
 
 - Declarations were first only in the cluster file. The previous release rejects that field, and a test had to repeat it, so
