@@ -90,3 +90,6 @@ The first version passed every scalar other than a string or an integer through 
 ## What remains
 
 A change that no Java type shows still needs a version from the user: another format or unit, `Codec.bytes()`, a sidecar's JSON, or an undeclared subtype.
+
+The check first accepted any writer that preserved a number's value. A model tester showed that a `double` writer then turns `5` into `5.0`, which the
+`int` version cannot decode, and drops a `BigDecimal`'s scale. A writer must now reproduce the stored text, so the numeric comparison is deleted.

@@ -165,10 +165,7 @@ record RowShape(String root, List<Map<String, String>> records) {
       }
       Object decoded = CanonicalJson.MAPPER.readValue(JsonTrees.formatTree(stored), scalarClass);
       Object rewritten = JsonTrees.parseTree(CanonicalJson.MAPPER.writeValueAsBytes(decoded));
-      return stored.equals(rewritten)
-          || (token.isNumeric()
-              && rewritten instanceof JsonTrees.Literal(String text)
-              && new BigDecimal(text).compareTo(new BigDecimal(storedText)) == 0);
+      return stored.equals(rewritten);
     } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
       return false;
     }

@@ -125,7 +125,9 @@ final class ValueComparator {
       case JsonNode _ ->
           reportUnless(read instanceof JsonNode && formatJson(written).equals(formatJson(read)));
       case Optional<?> optional when read instanceof Optional<?> other ->
-          compareValues(optional.orElse(null), other.orElse(null), declaration.getContent());
+          optional.isPresent() == other.isPresent()
+              ? compareValues(optional.orElse(null), other.orElse(null), declaration.getContent())
+              : "";
       case AtomicReference<?> reference when read instanceof AtomicReference<?> other ->
           compareValues(reference.get(), other.get(), declaration.getContent());
       case Collection<?> _, Map<?, ?> _ -> compareContainers(written, read, declaration);

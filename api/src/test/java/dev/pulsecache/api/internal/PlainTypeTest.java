@@ -158,6 +158,20 @@ class PlainTypeTest {
 
   record Attachments(Set<byte[]> contents) {}
 
+  record NestedOptional(Optional<Optional<String>> note) {}
+
+  /** JSON has one null for both levels, which Jackson reads as the inner one. */
+  @Test
+  void refusesEmptyOuterOptional() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> Codec.json(NestedOptional.class).encode(new NestedOptional(Optional.empty())))
+        .withMessageContaining(".note");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Codec.json(NestedOptional.class).encode(new NestedOptional(null)))
+        .withMessageContaining(".note");
+  }
+
   /** Jackson decodes every empty array as the same object. */
   @Test
   void refusesSetOfEmptyArrays() {

@@ -303,11 +303,21 @@ class RowStampTest {
 
   @Test
   void widerTypeReplacesValuesOfTheNarrowerOne() {
-    for (Object value : List.of(1, 2L, 0.1f, 0.25, BigDecimal.TEN, Double.NaN, 1.0)) {
+    for (Object value : List.of(1, 2L, new BigDecimal("0.5"), 0.1f, 0.25, Double.NaN, 1.0)) {
       putRow(createJsonWriter(value));
     }
 
     assertThat(stored).asString(UTF_8).isEqualTo("1.0");
+  }
+
+  @Test
+  void refusesWriterThatWouldChangeTheTextOfANumber() {
+    for (Object value : List.of(5, new BigDecimal("1.50"))) {
+      stored = null;
+      putRow(createJsonWriter(value));
+
+      assertRefused(createJsonWriter(2.5), "withVersion(2)");
+    }
   }
 
   @Test

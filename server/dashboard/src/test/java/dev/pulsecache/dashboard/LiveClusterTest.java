@@ -62,6 +62,7 @@ public class LiveClusterTest extends BrowserTestBase {
       registry.addRead(
           ReadEndpoint.of("gateway.get_shadowed", Integer.class, Integer.class),
           (_, value) -> value);
+      registry.addTrustedCalls("java.time.Instant.now"); // It only computes the offer's expiry.
       registry.addRead(
           ReadEndpoint.of("gateway.get_offer", Integer.class, Integer.class),
           (context, value) -> {
