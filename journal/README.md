@@ -6,7 +6,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 ## Correctness by construction
 
 - [The content of the allowlist](allowlist.md)
-- [Probing the closed set for wrong answers](closed-set-probes.md)
+- [Checking cached code at run time](checked-runs.md)
 - [Checking a type once](encoded-state.md)
 - [Row stamps](row-stamps.md)
 - [Values that two versions share](row-evolution.md)
@@ -17,6 +17,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [The sidecar's application declares its version](sidecar-version.md)
 - [Roles, reloads and store copies without a poll](postgres-closed-set.md)
 - [What the correctness fixes cost](correctness-cost.md)
+- [The Spring starter accepts a closed set](spring-closed-set.md)
 
 ## Protocol and cache
 
@@ -48,6 +49,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [A limit for one overloaded endpoint](endpoint-limit.md)
 - [The brownout on 45 machines](brownout.md)
 - [Reproducing the collapse in the simulation](collapse-simulation.md)
+- [Measuring the loss of a zone](zones.md)
 
 ## Store and replication
 
@@ -115,7 +117,11 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [An independent check of the promises](independent-check.md)
 - [Faults against real processes](fault-campaign.md)
 - [How the benchmark measures](benchmark-method.md)
-- [The benchmark's codec](benchmark-codec.md)
 - [The goodput search](goodput-search.md)
 - [A harness for a run that can be made only once](multihost-harness.md)
 - [Simulating the real runtime at full size](scale-simulation.md)
+- [The benchmark's codec](benchmark-codec.md)
+- [Probing the closed set for wrong answers](closed-set-probes.md)
+- [An independent check of rows, sidecar versions and PostgreSQL roles](data-path-check.md)
+- [Checking upgrades, row stamps, sync records and deployments from outside](upgrade-and-identity-check.md)
+- [Keeping the tests strict when the detectors were replaced](test-review-closed-set.md)

@@ -37,3 +37,9 @@ deployments' addresses, and matched either. My second preferred a pair that agre
 - Ordinary deployments open no further connection. A handshake grows by about 100 bytes, or 250 on loopback.
 - Behind proxies, a new link takes one more round trip and at most three probes per 0.5 s. Such a process links to nobody until two replicas of shard 0 have answered it once.
 - A cluster without a store has nothing to compare. Its name and certificates remain its only identity, as for any HTTP service. A peer of the previous release sends no identity and is accepted, because upgrades are rolling.
+
+## What a tester found
+
+The fallback after 0.5 s was wrong: with a clone at one address and a second replica down, it paired one replica of each deployment, and production
+wrote to staging. Two replicas must now agree, or all three must answer. One case stays open, with an expected-failure test: replicas that each list
+their own proxies never agree, so a clone among the three is accepted. Refusing such stores would close it, but would stop every deployment with a proxy per replica.

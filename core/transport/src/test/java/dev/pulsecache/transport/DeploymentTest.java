@@ -2,11 +2,13 @@ package dev.pulsecache.transport;
 
 import static dev.pulsecache.transport.TestProcess.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.protocol.Frame;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links between processes whose cluster files have the same names. */
 class DeploymentTest {
@@ -97,6 +100,31 @@ class DeploymentTest {
     Thread.sleep(600); // The identities are no longer reused.
 
     assertLinked(caller, callee);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All three replicas report the same store id, and no two agree on an address",
+      withExceptions = AssertionError.class)
+  void refusesACopyThatHasTakenOneAddressOfAStoreWithProxies() throws Exception {
+    List<TestProcess> own = startStore(1);
+    for (int index = 0; index < 3; index++) {
+      TestProcess replica = own.get(index);
+      var proxy = new InetSocketAddress(replica.address.getAddress(), index + 1);
+      var peers = Map.of("store-" + (index + 1) % 3, proxy, "store-" + (index + 2) % 3, proxy);
+      replica.loop.runUnlessStopped(() -> replica.transport.setShardPeers(peers));
+    }
+    List<String> ownAddresses = listAddresses(own);
+    List<String> copy = listAddresses(startStore(1));
+    var caller = startInstance(List.of(copy.get(0), ownAddresses.get(1), ownAddresses.get(2)));
+    var callee = startInstance(copy);
+
+    var outbound = caller.connect(callee.address, null, SAMPLE);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !outbound.closeReasons.isEmpty() || !callee.acceptedLinks.isEmpty());
+    assertThat(callee.acceptedLinks).isEmpty();
   }
 
   private static void assertLinked(TestProcess caller, TestProcess callee) throws Exception {
