@@ -18,6 +18,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Roles, reloads and store copies without a poll](postgres-closed-set.md)
 - [What the correctness fixes cost](correctness-cost.md)
 - [The Spring starter accepts a closed set](spring-closed-set.md)
+- [What the closed set removed and cost](closed-set-result.md)
 
 ## Protocol and cache
 
