@@ -21,3 +21,10 @@ permit a mapper only for plain types, and permit a log statement only if its arg
 
 `CatalogChangeTest.invalidatesResultsAfterScriptThatHidesRoleChange` failed once at a load average above 100: the store's record named another server id than the database.
 By reading, a poll that began before the script had registered its older id afterwards. Either write invalidates every result, and the next poll corrects the record. The test is unchanged.
+
+## Cold start and hit rate on idle cores
+
+The promise checks had failed with unanswered requests on an overloaded machine. In three alternating runs of 2d9a8184 and d202ec73 on idle cores, the Spring check (4 and 8 cores) and
+the core check (6 of its 31 faults) all passed. On 4 cores, the slowest warm-up write took 10.4 to 14.4 s before and 12.7 to 15.0 s now.
+The core check's hit rate over a whole run was 45.5 to 46.7% before and 42.1 to 45.2% now, and 60 to 64% against 52 to 56% in its 8 s without faults. Of three endpoints, only `get_page` differed.
+The cause is unknown; that phase has only about five unseeded writes, each of which invalidates thousands of results.

@@ -36,6 +36,7 @@ final class TestServices implements AutoCloseable {
           "org.jooq.**",
           "org.springframework.boot.json.**",
           CallController.class.getName() + ".callUrl",
+          ContextController.class.getName() + ".findObservationContext",
           ContextController.class.getName() + ".getTenantByReflection",
           FrameworkHolderTest.CountingSources.class.getName() + ".*",
           NativeInputTest.NativeController.class.getName() + ".logDuration",

@@ -286,7 +286,7 @@ class UnlistedInputTest {
 
   @Test
   void noticesChangedPropertyOfPrototypeBean() throws IOException {
-    assertMiss("/untracked/prototype-value", "readPrototypeValue", "PrototypeRule");
+    assertMiss("/untracked/prototype-value", "readPrototypeValue", "ObjectProvider.getObject");
 
     System.setProperty("unlisted-input.prototype", "new");
 
