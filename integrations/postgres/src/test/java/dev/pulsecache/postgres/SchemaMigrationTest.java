@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tracking follows DDL, and DDL that could change a cached result must pass the barrier. */
 final class SchemaMigrationTest extends TrackerTestBase {
+  /** A schema with functions makes every query of a later test depend on the role's name. */
+  @AfterEach
+  void dropExtensionSchema() throws SQLException {
+    connection.close();
+    try (Connection installer = server.openConnection()) {
+      executeSql(installer, "DROP SCHEMA IF EXISTS pulse, extensions CASCADE");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
