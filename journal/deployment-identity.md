@@ -41,5 +41,15 @@ deployments' addresses, and matched either. My second preferred a pair that agre
 ## What a tester found
 
 The fallback after 0.5 s was wrong: with a clone at one address and a second replica down, it paired one replica of each deployment, and production
-wrote to staging. Two replicas must now agree, or all three must answer. One case stays open, with an expected-failure test: replicas that each list
-their own proxies never agree, so a clone among the three is accepted. Refusing such stores would close it, but would stop every deployment with a proxy per replica.
+wrote to staging. My repair required that two replicas agree, or that all three answer. That left a hole: replicas that each list
+their own proxies never agree, so a clone among the three was accepted.
+
+Both faults had one cause. The reported identity was the *union* of the addresses that the replicas gave, so one foreign replica contributed two
+addresses, which is a match. It now has one entry per replica: its id, its store id and a digest of the addresses that it lists. A foreign replica
+contributes one entry, the same majority predicate serves both forms and five replicas, and the rule for which answers may be combined is gone.
+The digest includes the replica's listed identity, whose loopback addresses name the network namespace. Without that, a clone whose replicas
+all use the same local proxy ports would have equal digests.
+
+I considered counting a replica as equal if any one of its addresses is. That is wrong: after a clone takes over an address, the replicas of both
+stores list it. The cost of whole digests is that moving a replica changes all of them. A process behind proxies that last asked before the move
+cannot link to one that asked after it, until a majority of shard 0 answers again.

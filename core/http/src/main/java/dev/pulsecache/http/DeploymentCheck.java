@@ -44,13 +44,11 @@ final class DeploymentCheck {
   }
 
   static String formatHeader(DeploymentIdentity identity) {
-    return identity.storeId() + "," + String.join(",", identity.replicaAddresses());
+    return String.join(",", identity.replicas());
   }
 
   private static DeploymentIdentity parseHeader(String value) {
-    List<String> fields = List.of(value.split(",", -1));
-    return new DeploymentIdentity(
-        Long.parseLong(fields.getFirst()), fields.subList(1, fields.size()));
+    return new DeploymentIdentity(List.of(value.split(",", -1)));
   }
 
   void checkRequest(HttpHeaders headers) {
@@ -76,7 +74,7 @@ final class DeploymentCheck {
     if (clientReported == null) {
       throw new ProblemException(
           IDENTITY_REQUIRED_STATUS,
-          "This process lists other store addresses, and no two replicas of shard 0 have confirmed that they are the same store");
+          "This process lists other store addresses, and no majority of the replicas of shard 0 has confirmed that they are the same store");
     }
     DeploymentIdentity reported = fetchIdentity();
     if (!reported.matches(parseHeader(clientReported))) {

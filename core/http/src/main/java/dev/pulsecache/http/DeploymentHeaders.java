@@ -82,19 +82,20 @@ final class DeploymentHeaders {
     return lookup;
   }
 
-  /** Completes when two replicas of shard 0 agree, or all have failed to. Never fails. */
+  /** Completes when a majority of shard 0 agrees, or all have failed to. Never fails. */
   private CompletableFuture<?> queryReplicas() {
     var agreement = new CompletableFuture<DeploymentIdentity>();
     List<DeploymentIdentity> answers = new ArrayList<>();
     List<CompletableFuture<?>> steps = new ArrayList<>(List.of(deployment.awaitNames()));
-    for (var replica : config.store().shards().getFirst().replicas()) {
+    var replicas = config.store().shards().getFirst().replicas();
+    for (var replica : replicas) {
       steps.add(
           identityQuery
               .apply(replica.adminAddress())
               .thenAccept(
                   answer -> {
                     synchronized (answers) {
-                      if (answers.stream().anyMatch(answer::matches)) {
+                      if (answers.stream().filter(answer::matches).count() >= replicas.size() / 2) {
                         lastIdentity = answer;
                         agreement.complete(answer);
                       }

@@ -49,7 +49,7 @@ class DeploymentCheckTest {
   void refusesAnotherDeployment() throws IOException {
     String stagingFile = createClusterFile();
     Address staging = startInstance(stagingFile);
-    assertRefused(staging, "no two replicas");
+    assertRefused(staging, "no majority of the replicas");
 
     startStore(productionFile, 1);
     assertRefused(staging, "cannot identify its deployment");

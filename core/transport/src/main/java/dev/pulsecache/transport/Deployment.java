@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The <i>listed</i> one has the addresses of shard 0 in this process's cluster file. It needs
  *       no answer from the store, and matches unless proxies or address translation are in between.
- *   <li>The <i>reported</i> one has the store id and the addresses that those replicas give for
- *       each other. It is looked up only for a peer whose listed identity does not match. The
- *       addresses distinguish a store from a copy of its disks, which has the same id.
+ *   <li>The <i>reported</i> one has each replica's own answer: its store id, and a digest of the
+ *       addresses in its cluster file. It is looked up only for a peer whose listed identity does
+ *       not match. The digest distinguishes a store from a copy of its disks, which has the same
+ *       id.
  * </ul>
  *
  * <p>Thread-safe.
@@ -50,7 +51,7 @@ public final class Deployment {
     ReplicaAddresses current = replicas;
     return current.getAddressesById().isEmpty()
         ? null
-        : new DeploymentIdentity(0, current.formatAddresses(Deployment::formatHost));
+        : new DeploymentIdentity(current.formatAddresses(Deployment::formatHost));
   }
 
   /** Completes when the latest lookups of the replicas' names have ended. */

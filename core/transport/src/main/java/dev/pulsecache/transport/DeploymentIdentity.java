@@ -9,22 +9,24 @@ import org.jspecify.annotations.Nullable;
  * Identifies a deployment by its store, since production and staging may have the same cluster
  * file. {@link Deployment} explains the two forms.
  *
- * @param storeId 0 in the listed form, and while the store is not created
- * @param replicaAddresses "ID HOST PORT" for replicas of shard 0
+ * @param replicas one entry for each replica of shard 0 that is known: "ID HOST PORT" in the listed
+ *     form, and "ID STORE_ID DIGEST" in the reported form
  */
-public record DeploymentIdentity(long storeId, List<String> replicaAddresses) {
-  /** One address is no evidence, because it may have passed to another deployment. */
+public record DeploymentIdentity(List<String> replicas) {
+  /**
+   * Requires equal entries for a majority of the replicas, and for at least two. A minority of the
+   * addresses may have passed to another deployment.
+   */
   public boolean matches(DeploymentIdentity other) {
-    return storeId == other.storeId
-        && replicaAddresses.stream().distinct().filter(other.replicaAddresses::contains).count()
-            > 1;
+    return replicas.stream().distinct().filter(other.replicas::contains).count()
+        > Math.max(1, Math.max(replicas.size(), other.replicas.size()) / 2);
   }
 
   /** Writes the length of the fields, and the fields. */
   void encode(ByteBuf output) {
     int startIndex = output.writeShort(0).writerIndex();
-    output.writeLong(storeId).writeByte(replicaAddresses.size());
-    replicaAddresses.forEach(address -> WirePrimitives.writeString(output, address));
+    output.writeByte(replicas.size());
+    replicas.forEach(replica -> WirePrimitives.writeString(output, replica));
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
 
@@ -37,7 +39,6 @@ public record DeploymentIdentity(long storeId, List<String> replicaAddresses) {
     ByteBuf fields = input.readSlice(input.readUnsignedShort());
     try {
       return new DeploymentIdentity(
-          fields.readLong(),
           Stream.generate(() -> Handshake.readName(fields))
               .limit(fields.readUnsignedByte())
               .toList());
@@ -48,6 +49,6 @@ public record DeploymentIdentity(long storeId, List<String> replicaAddresses) {
 
   @Override
   public String toString() {
-    return "store %016x at %s".formatted(storeId, replicaAddresses);
+    return "the store replicas " + replicas;
   }
 }

@@ -1,25 +1,25 @@
 package dev.pulsecache.transport;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains the reported identity of a {@link Deployment} from the handshakes of two replicas of
- * shard 0. While fewer answer, the last identity stays in use. Event loop only.
+ * Obtains the reported identity of a {@link Deployment} from the handshakes of a majority of the
+ * replicas of shard 0. While fewer answer, the last identity stays in use. Event loop only.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed probe is a missing answer.
 public final class IdentityLookup {
   /** An identity is reused for this long, so that many links share one lookup. */
   private static final long REUSE_DURATION_NS = 500_000_000;
 
-  /** After this time, a lookup returns the last identity, if there is one. */
+  /** After this time, a lookup no longer waits for all replicas. */
   private static final long FALLBACK_DELAY_NS = 500_000_000;
-
-  private static final int REPLICA_COUNT = 3;
 
   private final IoLoop loop;
   private final ChannelFactory channelFactory;
@@ -31,7 +31,7 @@ public final class IdentityLookup {
     this.channelFactory = channelFactory;
   }
 
-  /** Returns a future that completes on the loop, and fails if no two replicas ever agreed. */
+  /** Returns a future that completes on the loop, and fails if no majority has ever answered. */
   public CompletableFuture<DeploymentIdentity> fetchIdentity() {
     if (round == null || !round.isReusable()) {
       round = new Round();
@@ -42,9 +42,10 @@ public final class IdentityLookup {
 
   private final class Round {
     final CompletableFuture<DeploymentIdentity> identity = new CompletableFuture<>();
-    private final List<Handshake> answers = new ArrayList<>();
+    private final List<String> answers = new ArrayList<>();
     private final long startNs = System.nanoTime();
-    private boolean hasIdentity;
+    private final Deployment deployment = channelFactory.getDeployment();
+    private final int replicaCount = deployment.getReplicas().getAddressesById().size();
 
     boolean isReusable() {
       return !identity.isDone()
@@ -54,7 +55,6 @@ public final class IdentityLookup {
 
     void sendProbes() {
       List<CompletableFuture<?>> probes = new ArrayList<>();
-      Deployment deployment = channelFactory.getDeployment();
       for (var replica : deployment.getReplicas().getAddressesById().entrySet()) {
         probes.add(
             HandshakeProbe.fetchHandshake(
@@ -71,53 +71,48 @@ public final class IdentityLookup {
                       }
                     }));
       }
-      loop.schedule(this::reuseLastIdentity, FALLBACK_DELAY_NS);
+      loop.schedule(this::completeIfKnown, FALLBACK_DELAY_NS);
       CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
           .whenComplete(
               (_, _) -> {
-                reuseLastIdentity();
+                completeIfKnown();
                 identity.completeExceptionally(
-                    new IOException(
-                        "no two replicas of shard 0 answer with the same store id and addresses"));
+                    new IOException("no majority of the replicas of shard 0 answers"));
               });
     }
 
-    /**
-     * Two replicas that give the third the same address are of one deployment. With proxies between
-     * them, no two agree, and all three must answer: of two, one may run on copied disks.
-     */
     private void addAnswer(Handshake answer) {
-      answers.add(answer);
-      List<Handshake> sameStore =
-          answers.stream().filter(other -> other.storeId() == answer.storeId()).toList();
-      for (Handshake other : sameStore.subList(0, sameStore.size() - 1)) {
-        if (!Collections.disjoint(answer.shardPeers(), other.shardPeers())) {
-          acceptAnswers(List.of(answer, other));
-        }
-      }
-      if (sameStore.size() == REPLICA_COUNT) {
-        acceptAnswers(sameStore);
-      }
-    }
-
-    private void acceptAnswers(List<Handshake> replicas) {
-      if (!hasIdentity) {
-        hasIdentity = true;
-        lastIdentity =
-            new DeploymentIdentity(
-                replicas.getFirst().storeId(),
-                replicas.stream()
-                    .flatMap(replica -> replica.shardPeers().stream())
-                    .distinct()
-                    .toList());
+      answers.add(formatAnswer(answer));
+      if (lastIdentity != null && lastIdentity.matches(new DeploymentIdentity(answers))) {
         identity.complete(lastIdentity);
+      } else if (System.nanoTime() - startNs >= FALLBACK_DELAY_NS) {
+        completeIfKnown();
       }
     }
 
-    private void reuseLastIdentity() {
+    private void completeIfKnown() {
+      if (answers.size() > replicaCount / 2) {
+        lastIdentity = new DeploymentIdentity(List.copyOf(answers));
+      }
       if (lastIdentity != null) {
         identity.complete(lastIdentity);
       }
     }
+  }
+
+  /** The listed identity adds the network namespace, in case all peers are behind local proxies. */
+  private static String formatAnswer(Handshake answer) {
+    DeploymentIdentity listed = answer.deployment();
+    List<String> addresses =
+        Stream.concat(
+                answer.shardPeers().stream(),
+                listed == null ? Stream.empty() : listed.replicas().stream())
+            .sorted()
+            .toList();
+    return "%s %016x %s"
+        .formatted(
+            answer.instanceId(),
+            answer.storeId(),
+            UUID.nameUUIDFromBytes(addresses.toString().getBytes(StandardCharsets.UTF_8)));
   }
 }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links between processes whose cluster files have the same names. */
 class DeploymentTest {
@@ -103,9 +102,6 @@ class DeploymentTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All three replicas report the same store id, and no two agree on an address",
-      withExceptions = AssertionError.class)
   void refusesACopyThatHasTakenOneAddressOfAStoreWithProxies() throws Exception {
     List<TestProcess> own = startStore(1);
     for (int index = 0; index < 3; index++) {
@@ -125,6 +121,14 @@ class DeploymentTest {
         .atMost(Duration.ofMinutes(1))
         .until(() -> !outbound.closeReasons.isEmpty() || !callee.acceptedLinks.isEmpty());
     assertThat(callee.acceptedLinks).isEmpty();
+  }
+
+  @Test
+  void twoOfFiveEqualAddressesDoNotMatch() {
+    var own = new DeploymentIdentity(List.of("a", "b", "c", "d", "e"));
+
+    assertThat(own.matches(new DeploymentIdentity(List.of("a", "b", "x", "y", "z")))).isFalse();
+    assertThat(own.matches(new DeploymentIdentity(List.of("a", "b", "c")))).isTrue();
   }
 
   private static void assertLinked(TestProcess caller, TestProcess callee) throws Exception {
