@@ -1,6 +1,7 @@
 package dev.pulsecache.api;
 
 import dev.pulsecache.api.internal.JsonCodec;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +23,15 @@ public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint 
   private final Codec<R> responseCodec;
   private final @Nullable Function<? super Q, ?> routingKey;
   private final boolean requiresIdentity;
+  private final Criticality criticality;
 
   Endpoint(
       String name,
       Codec<Q> requestCodec,
       Codec<R> responseCodec,
       @Nullable Function<? super Q, ?> routingKey,
-      boolean requiresIdentity) {
+      boolean requiresIdentity,
+      Criticality criticality) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "endpoint name must be service.method, each of 1 to 100 letters, digits, '_' or '-': "
@@ -41,6 +44,7 @@ public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint 
     this.responseCodec = responseCodec;
     this.routingKey = routingKey;
     this.requiresIdentity = requiresIdentity;
+    this.criticality = Objects.requireNonNull(criticality, "criticality");
   }
 
   @Nullable Function<? super Q, ?> getRoutingKeyFunction() {
@@ -50,6 +54,10 @@ public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint 
   /** Returns whether each call carries the caller's {@link Identity}. */
   public boolean requiresIdentity() {
     return requiresIdentity;
+  }
+
+  public Criticality getCriticality() {
+    return criticality;
   }
 
   /** Returns the name in the form {@code service.method}. */

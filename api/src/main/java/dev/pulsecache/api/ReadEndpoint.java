@@ -10,8 +10,9 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
       Codec<Q> request,
       Codec<R> response,
       @Nullable Function<? super Q, ?> key,
-      boolean requiresIdentity) {
-    super(name, request, response, key, requiresIdentity);
+      boolean requiresIdentity,
+      Criticality criticality) {
+    super(name, request, response, key, requiresIdentity, criticality);
   }
 
   /** Returns an endpoint named {@code service.method} that uses {@link Codec#json}. */
@@ -20,7 +21,7 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
   }
 
   public static <Q, R> ReadEndpoint<Q, R> of(String name, Codec<Q> request, Codec<R> response) {
-    return new ReadEndpoint<>(name, request, response, null, false);
+    return new ReadEndpoint<>(name, request, response, null, false, Criticality.NORMAL);
   }
 
   /**
@@ -30,7 +31,12 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
    */
   public ReadEndpoint<Q, R> withRoutingKey(Function<? super Q, ?> key) {
     return new ReadEndpoint<>(
-        getName(), getRequestCodec(), getResponseCodec(), key, requiresIdentity());
+        getName(),
+        getRequestCodec(),
+        getResponseCodec(),
+        key,
+        requiresIdentity(),
+        getCriticality());
   }
 
   /**
@@ -39,6 +45,22 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
    */
   public ReadEndpoint<Q, R> withIdentity() {
     return new ReadEndpoint<>(
-        getName(), getRequestCodec(), getResponseCodec(), getRoutingKeyFunction(), true);
+        getName(),
+        getRequestCodec(),
+        getResponseCodec(),
+        getRoutingKeyFunction(),
+        true,
+        getCriticality());
+  }
+
+  /** Returns a copy with another criticality than the default, {@link Criticality#NORMAL}. */
+  public ReadEndpoint<Q, R> withCriticality(Criticality criticality) {
+    return new ReadEndpoint<>(
+        getName(),
+        getRequestCodec(),
+        getResponseCodec(),
+        getRoutingKeyFunction(),
+        requiresIdentity(),
+        criticality);
   }
 }
