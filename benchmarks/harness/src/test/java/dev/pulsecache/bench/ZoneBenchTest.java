@@ -75,7 +75,7 @@ class ZoneBenchTest {
         .containsExactly("a", "b", "c", "b", "a");
     assertThat(report.faults().get(2).cost().lostCheckoutSeconds()).isPositive();
     assertThat(report.scored().cpuCoresByZone()).containsOnlyKeys("a", "b", "c");
-    assertThat(report.scored().crossZoneByteShare()).isStrictlyBetween(0.0, 1.0);
+    assertThat(report.scored().crossZoneByteShare()).isBetween(0.0, 0.5);
     assertThat(directory.resolve("state/logs/data-1.log"))
         .content()
         .doesNotContain("is not cached");

@@ -69,6 +69,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /**
    * A random load balancer over this many instances seldom sends a request to the same one twice.
+   * That of a cluster with zones is expected to have affinity.
    */
   private static final int MIN_SELECTIVE_ENTRY_INSTANCE_COUNT = 128;
 
@@ -99,7 +100,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   /** Event loop only. */
   private @Nullable Drain drain;
 
-  private ServiceNode(IoLoop loop, ClusterConfig config, String instanceId, NodeOptions options) {
+  private ServiceNode(
+      IoLoop loop,
+      ClusterConfig config,
+      String instanceId,
+      @Nullable InstanceConfig instance,
+      NodeOptions options) {
     this.loop = loop;
     this.config = config;
     this.clock = options.clock();
@@ -111,7 +117,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         new CacheManager(clock, config.lease(), config.memory(), new SecureRandom().nextLong());
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
     this.caller = new Caller(transport, manager, clock, options.random());
-    this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
+    this.membership =
+        new Membership(loop, caller, instanceId, instance, options.nameResolver(), config);
     this.store = STORE_FACTORY.map(factory -> factory.create(caller, clock, config.store()));
     this.services =
         new HandlerServices(
@@ -151,10 +158,11 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
       ApplicationRegistry registry,
       NodeOptions options)
       throws IOException {
-    var node = new ServiceNode(loop, config, instance.id(), options);
+    var node = startClient(loop, config, instance, options);
     ServiceConfig service = config.services().get(instance.service());
     if (service != null
         && service.entry()
+        && instance.zone() == null
         && service.instances().size() >= MIN_SELECTIVE_ENTRY_INSTANCE_COUNT) {
       node.caller.expectRareReuse();
     }
@@ -178,7 +186,13 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   /** Starts a node that only makes calls, and listens on no address. */
   public static ServiceNode startClient(
       IoLoop loop, ClusterConfig config, String clientId, NodeOptions options) {
-    return new ServiceNode(loop, config, clientId, options);
+    return new ServiceNode(loop, config, clientId, null, options);
+  }
+
+  /** Starts the node of {@code instance}, whose calls prefer its zone, without listening yet. */
+  public static ServiceNode startClient(
+      IoLoop loop, ClusterConfig config, InstanceConfig instance, NodeOptions options) {
+    return new ServiceNode(loop, config, instance.id(), instance, options);
   }
 
   /** Makes a node from {@link #startClient} accept links, once its endpoints are added. */

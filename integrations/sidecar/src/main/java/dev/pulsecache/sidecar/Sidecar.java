@@ -52,7 +52,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     this.instance = instance;
     this.service = requireNonNull(config.services().get(instance.service()));
     this.settings = requireNonNull(service.sidecar());
-    this.node = ServiceNode.startClient(loop, config, instance.id(), options);
+    this.node = ServiceNode.startClient(loop, config, instance, options);
     closeActions.push(node::close);
     try {
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());

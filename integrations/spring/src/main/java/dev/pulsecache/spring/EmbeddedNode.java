@@ -58,7 +58,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
     host = new ProcessHost(config, ChannelCustomizer.NONE);
     try {
       serviceNode =
-          ServiceNode.startClient(host.getLoop(), config, instance.id(), host.createNodeOptions());
+          ServiceNode.startClient(host.getLoop(), config, instance, host.createNodeOptions());
       host.addCloseAction(serviceNode::close);
       bindTo(host.getMeterRegistry());
       AdminServer adminServer =

@@ -113,7 +113,7 @@ class ScaleCommandTest {
     assertThat(cost.at("/outage/start_s").asInt()).isEqualTo(13);
     assertThat(cost.at("/outage/error_share").asDouble()).isBetween(minErrorShare, maxErrorShare);
     assertThat(cost.at("/return/start_s").asInt()).isEqualTo(17);
-    assertThat(report.at("/timeline/1/cross_zone_byte_share").asDouble()).isBetween(0.3, 0.8);
+    assertThat(report.at("/timeline/1/cross_zone_byte_share").doubleValue()).isZero();
     assertThat(report.at("/timeline/10/cpu_cores_by_zone/zone-0").asDouble() > 0)
         .isEqualTo(action.startsWith("partition"));
   }

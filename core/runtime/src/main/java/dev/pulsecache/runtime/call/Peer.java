@@ -22,6 +22,7 @@ public final class Peer {
   private final SlowPeerDetector slowPeerDetector = new SlowPeerDetector();
   private final DependencyMonitor dependencyMonitor;
   private @Nullable Connection connection;
+  private @Nullable String zone;
 
   /** Whether the last link was lost, and no later one has carried a response. */
   private boolean isDown;
@@ -52,6 +53,15 @@ public final class Peer {
 
   public Address getAddress() {
     return address;
+  }
+
+  /** Returns the availability zone of the process, or null if it has none or it is unknown. */
+  public @Nullable String getZone() {
+    return zone;
+  }
+
+  public void setZone(@Nullable String zone) {
+    this.zone = zone;
   }
 
   /** Returns the budget that all peers of this process share. */

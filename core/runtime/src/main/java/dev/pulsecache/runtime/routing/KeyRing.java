@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.routing;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,7 +10,6 @@ import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,7 +58,27 @@ public final class KeyRing {
   private final int[][] rangeOwners;
 
   public KeyRing(List<String> instanceNames) {
-    long[] ordinals = instanceNames.stream().mapToLong(KeyRing::parseOrdinal).toArray();
+    this(instanceNames, parseOrdinals(instanceNames));
+  }
+
+  /**
+   * Returns the ring of one zone's instances. Their ordinals are divided by their common distance,
+   * so 1, 4 and 7 split the ring as 0, 1 and 2 do, whatever the other zones have.
+   */
+  static KeyRing ofZone(List<String> instanceNames) {
+    long[] ordinals = parseOrdinals(instanceNames);
+    long stride =
+        LongStream.of(ordinals)
+            .mapToObj(ordinal -> BigInteger.valueOf(ordinal - ordinals[0]))
+            .reduce(BigInteger.ZERO, BigInteger::gcd)
+            .max(BigInteger.ONE)
+            .longValue();
+    return new KeyRing(
+        instanceNames,
+        LongStream.of(ordinals).map(ordinal -> Math.floorDiv(ordinal, stride)).toArray());
+  }
+
+  private KeyRing(List<String> instanceNames, long[] ordinals) {
     boolean hasOrdinals =
         LongStream.of(ordinals)
                 .filter(ordinal -> ordinal >= 0 && ordinal <= 2L * ordinals.length)
@@ -72,9 +92,12 @@ public final class KeyRing {
     rangeOwners = ownersByStart.values().toArray(int[][]::new);
   }
 
-  private static long parseOrdinal(String name) {
-    Matcher matcher = ORDINAL.matcher(name);
-    return matcher.matches() ? Long.parseLong(matcher.group(1)) : -1;
+  /** A name without an ordinal gives -1. */
+  private static long[] parseOrdinals(List<String> names) {
+    return names.stream()
+        .map(ORDINAL::matcher)
+        .mapToLong(matcher -> matcher.matches() ? Long.parseLong(matcher.group(1)) : -1)
+        .toArray();
   }
 
   private static SortedMap<Long, int[]> splitInOrder(long[] ordinals) {

@@ -36,17 +36,25 @@ public final class Membership implements AutoCloseable {
   private final IoLoop loop;
   private final Caller caller;
   private final String instanceId;
+  private final @Nullable InstanceConfig ownInstance;
   private final NameResolver resolver;
   private final Map<String, ServiceRouter> routers = new ConcurrentHashMap<>();
   private final Map<String, Thread> dnsThreads = new ConcurrentHashMap<>();
   private volatile ClusterConfig config;
   private volatile boolean isClosed;
 
+  /** {@code ownInstance} is null for a client, which belongs to no service and has no zone. */
   public Membership(
-      IoLoop loop, Caller caller, String instanceId, NameResolver resolver, ClusterConfig config) {
+      IoLoop loop,
+      Caller caller,
+      String instanceId,
+      @Nullable InstanceConfig ownInstance,
+      NameResolver resolver,
+      ClusterConfig config) {
     this.loop = loop;
     this.caller = caller;
     this.instanceId = instanceId;
+    this.ownInstance = ownInstance;
     this.resolver = resolver;
     this.config = config;
   }
@@ -83,11 +91,33 @@ public final class Membership implements AutoCloseable {
     }
     List<InstanceConfig> instances = serviceConfig == null ? List.of() : serviceConfig.instances();
     router.setPeers(
-        instances.stream()
-            .map(instance -> new Peer(caller, instance.linkAddress(), instance.id()))
-            .toList(),
-        config.routingSubsetSize());
+        instances.stream().map(this::createPeer).toList(),
+        config.routingSubsetSize(),
+        getLocation());
     router.finishLookup();
+  }
+
+  private Peer createPeer(InstanceConfig instance) {
+    var peer = new Peer(caller, instance.linkAddress(), instance.id());
+    peer.setZone(instance.zone());
+    return peer;
+  }
+
+  /** Returns the zone in which this process started, or null. */
+  public @Nullable String getZone() {
+    return ownInstance == null ? null : ownInstance.zone();
+  }
+
+  private CallerLocation getLocation() {
+    if (ownInstance == null || ownInstance.zone() == null) {
+      return CallerLocation.NO_ZONE;
+    }
+    ServiceConfig service = config.services().get(ownInstance.service());
+    long zoneCount =
+        service == null || service.instances().isEmpty()
+            ? config.zones().getCount()
+            : service.instances().stream().map(InstanceConfig::zone).distinct().count();
+    return new CallerLocation(ownInstance.zone(), (int) Math.max(1, zoneCount));
   }
 
   /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
@@ -125,7 +155,7 @@ public final class Membership implements AutoCloseable {
           loop.execute(
               () -> {
                 if (isConfirmed && dns.equals(findDnsConfig(service))) {
-                  router.setPeers(peers, config.routingSubsetSize());
+                  router.setPeers(peers, config.routingSubsetSize(), getLocation());
                 }
               });
         }

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Routes the calls to one service. Event loop only.
  *
- * <p>A call goes to the best healthy instance for its routing key, or spills to the second best if
- * that instance is much busier or sheds the call. An instance that is warming up or slow, or that
- * owns a hot range, leaves some of its calls to the second best. One that is cut off from a
- * dependency leaves all for which others have capacity.
+ * <p>A call goes to the best healthy instance for its routing key, in the caller's {@link ZoneRings
+ * zone} if it can, or spills to the second best if that instance is much busier or sheds the call.
+ * An instance that is warming up or slow, or that owns a hot range, leaves some of its calls to the
+ * second best. One that is cut off from a dependency leaves all for which others have capacity.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -54,16 +54,17 @@ final class ServiceRouter implements Router {
   private boolean hasFinishedLookup;
 
   private List<Peer> members = List.of();
-  private final Subset unsavedReadSubset;
-  private final Subset savedReadSubset;
-  private final Subset writeSubset;
+  private final InstanceSelector unsavedReadSelector;
+  private final InstanceSelector savedReadSelector;
+  private final InstanceSelector writeSelector;
   private int subsetSize;
+  private CallerLocation location = CallerLocation.NO_ZONE;
 
   ServiceRouter(String callerId) {
     long callerHash = RoutingHash.hashName(callerId);
-    unsavedReadSubset = new Subset(callerHash);
-    savedReadSubset = new Subset(callerHash);
-    writeSubset = new Subset(callerHash);
+    unsavedReadSelector = new InstanceSelector(callerHash);
+    savedReadSelector = new InstanceSelector(callerHash);
+    writeSelector = new InstanceSelector(callerHash);
   }
 
   /**
@@ -71,13 +72,15 @@ final class ServiceRouter implements Router {
    * removed one is closed, because it may still run, and renew the leases of what old code
    * returned.
    */
-  void setPeers(List<Peer> peers, int newSubsetSize) {
+  void setPeers(List<Peer> peers, int newSubsetSize, CallerLocation newLocation) {
+    List<@Nullable String> previousZones = listZones(members);
     Map<Address, Peer> previous = new LinkedHashMap<>();
     members.forEach(member -> previous.put(member.getAddress(), member));
     List<Peer> newMembers = new ArrayList<>();
     for (Peer peer : peers) {
       Peer member = previous.get(peer.getAddress());
       if (member != null && Objects.equals(member.getId(), peer.getId())) {
+        member.setZone(peer.getZone());
         newMembers.add(previous.remove(peer.getAddress()));
       } else {
         newMembers.add(peer);
@@ -87,15 +90,24 @@ final class ServiceRouter implements Router {
       }
     }
     previous.values().forEach(Peer::releaseLink);
-    if (!newMembers.equals(members) || newSubsetSize != subsetSize) {
-      var ring = new KeyRing(peers.stream().map(Peer::toString).toList());
-      unsavedReadSubset.setRing(ring, newSubsetSize);
-      savedReadSubset.setRing(ring, Math.min(newSubsetSize, MAX_SAVED_READ_SUBSET_SIZE));
-      writeSubset.setRing(ring, Math.min(newSubsetSize, MAX_WRITE_SUBSET_SIZE));
+    if (!newMembers.equals(members)
+        || newSubsetSize != subsetSize
+        || !listZones(peers).equals(previousZones)
+        || !newLocation.equals(location)) {
+      var rings =
+          new ZoneRings(peers.stream().map(Peer::toString).toList(), listZones(peers), newLocation);
+      unsavedReadSelector.setRings(rings, newSubsetSize);
+      savedReadSelector.setRings(rings, Math.min(newSubsetSize, MAX_SAVED_READ_SUBSET_SIZE));
+      writeSelector.setRings(rings, Math.min(newSubsetSize, MAX_WRITE_SUBSET_SIZE));
     }
     subsetSize = newSubsetSize;
+    location = newLocation;
     members = newMembers;
     members.forEach(member -> member.getSlowPeerDetector().setServicePeers(newMembers));
+  }
+
+  private static List<@Nullable String> listZones(List<Peer> peers) {
+    return peers.stream().<@Nullable String>map(Peer::getZone).toList();
   }
 
   void finishLookup() {
@@ -107,20 +119,21 @@ final class ServiceRouter implements Router {
 
   @Override
   public Route createRoute(long routingHash, RequestKind kind) {
-    Subset subset =
+    InstanceSelector selector =
         switch (kind) {
           // An audit must reach the instance that holds the cached result.
-          case READ, READ_UNCACHED -> savedReadSubset;
-          case READ_UNSAVED -> unsavedReadSubset;
-          case WRITE -> writeSubset;
+          case READ, READ_UNCACHED -> savedReadSelector;
+          case READ_UNSAVED -> unsavedReadSelector;
+          case WRITE -> writeSelector;
         };
-    return new ServiceRoute(subset, routingHash, kind == RequestKind.WRITE, /* isResend= */ false);
+    return new ServiceRoute(
+        selector, routingHash, kind == RequestKind.WRITE, /* isResend= */ false);
   }
 
   @Override
   public Route createResendRoute(long routingHash) {
     return new ServiceRoute(
-        savedReadSubset, routingHash, /* isWrite= */ false, /* isResend= */ true);
+        savedReadSelector, routingHash, /* isWrite= */ false, /* isResend= */ true);
   }
 
   /**
@@ -130,7 +143,7 @@ final class ServiceRouter implements Router {
    * retries stop in an outage.
    */
   private final class ServiceRoute implements Route {
-    private final Subset subset;
+    private final InstanceSelector selector;
     private final long routingHash;
     private final boolean isWrite;
     private final boolean isResend;
@@ -151,8 +164,8 @@ final class ServiceRouter implements Router {
     /** Runs at an answer. Null until an instance has failed to reach a dependency. */
     private @Nullable Runnable answerListener;
 
-    ServiceRoute(Subset subset, long routingHash, boolean isWrite, boolean isResend) {
-      this.subset = subset;
+    ServiceRoute(InstanceSelector selector, long routingHash, boolean isWrite, boolean isResend) {
+      this.selector = selector;
       this.routingHash = routingHash;
       this.isWrite = isWrite;
       this.isResend = isResend;
@@ -185,7 +198,7 @@ final class ServiceRouter implements Router {
         index = findBestInstance(members.size() > 1 ? lastPeer : null, false);
       } else if (lastPeer == null) {
         index = spillIfBusy(index);
-        subset.load.recordCall(index);
+        selector.recordCall(index);
       }
       lastPeer = index == KeyRing.NO_INSTANCE ? null : members.get(index);
       return lastPeer;
@@ -198,11 +211,11 @@ final class ServiceRouter implements Router {
       // A write cannot be repeated elsewhere for a comparison, and loses little by moving.
       if (isWrite ? monitor.hasFailedRecently() : monitor.isCutOff()) {
         next =
-            subset.findInstance(
-                routingHash, other -> !subset.load.isAboveBound(other) && hasNoFailure(other));
+            selector.findInstance(
+                routingHash, other -> !selector.isAboveBound(other) && hasNoFailure(other));
         cutOffOwner = isWrite || next == KeyRing.NO_INSTANCE ? null : peer;
-      } else if (!peer.getKeyShare().containsKey(routingHash) || subset.load.isAboveBound(index)) {
-        next = subset.findInstance(routingHash, this::hasSpareCapacity);
+      } else if (!peer.getKeyShare().containsKey(routingHash) || selector.isAboveBound(index)) {
+        next = selector.findInstance(routingHash, this::hasSpareCapacity);
       } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
         int secondIndex = findBestInstance(peer, true);
         if (secondIndex != KeyRing.NO_INSTANCE
@@ -216,7 +229,7 @@ final class ServiceRouter implements Router {
 
     private boolean hasSpareCapacity(int index) {
       Peer peer = members.get(index);
-      return !subset.load.isAboveBound(index)
+      return !selector.isAboveBound(index)
           && peer.getKeyShare().containsKey(routingHash)
           && !peer.getDependencyMonitor().isCutOff()
           && isEligible(peer)
@@ -231,7 +244,7 @@ final class ServiceRouter implements Router {
     }
 
     private int findInstanceWithoutFailure() {
-      return subset.findInstance(routingHash, this::hasNoFailure);
+      return selector.findInstance(routingHash, this::hasNoFailure);
     }
 
     private boolean isEligible(Peer peer) {
@@ -239,7 +252,7 @@ final class ServiceRouter implements Router {
     }
 
     private int findBestInstance(@Nullable Peer excluded, boolean mustBeHealthy) {
-      return subset.findInstance(
+      return selector.findInstance(
           routingHash,
           index ->
               !members.get(index).equals(excluded)

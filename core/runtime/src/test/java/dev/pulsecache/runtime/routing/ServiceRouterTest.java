@@ -47,7 +47,7 @@ class ServiceRouterTest {
 
   private ServiceRouter createRouter(String callerId, int instanceCount, int subsetSize) {
     var router = new ServiceRouter(callerId);
-    router.setPeers(createPeers(instanceCount), subsetSize);
+    router.setPeers(createPeers(instanceCount), subsetSize, CallerLocation.NO_ZONE);
     return router;
   }
 
@@ -82,7 +82,7 @@ class ServiceRouterTest {
     ServiceRouter router = createRouter("a", 3, 8);
     List<String> before = getOwners(router);
 
-    router.setPeers(createPeers(4), 8);
+    router.setPeers(createPeers(4), 8, CallerLocation.NO_ZONE);
     assertThat(getOwners(router)).isEqualTo(before);
     clock.nowNs += 2_500_000_000L;
     int earlyCount = Collections.frequency(getOwners(router), "leaf-3");
@@ -97,7 +97,7 @@ class ServiceRouterTest {
   void keysLeaveAnInstanceOnlyWhileItStaysSlow() {
     var router = new ServiceRouter("a");
     List<Peer> peers = createPeers(4);
-    router.setPeers(peers, 8);
+    router.setPeers(peers, 8, CallerLocation.NO_ZONE);
     List<String> owners = getOwners(router);
     int ownedCount = Collections.frequency(owners, "leaf-0");
 
@@ -221,7 +221,7 @@ class ServiceRouterTest {
       boolean wasSent, boolean isRetried) {
     var router = new ServiceRouter("a");
     List<Peer> peers = createPeers(2);
-    router.setPeers(peers, 8);
+    router.setPeers(peers, 8, CallerLocation.NO_ZONE);
     peers.forEach(Peer::recordApplicationDown);
     Route route = router.createRoute(1, RequestKind.READ);
 
