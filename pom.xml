@@ -20,6 +20,7 @@
     <module>store/replication</module>
     <module>store/server</module>
     <module>integrations/http-bridge</module>
+    <module>integrations/grpc</module>
     <module>integrations/postgres</module>
     <module>integrations/sidecar</module>
     <module>integrations/spring</module>
@@ -44,6 +45,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>3.3.0</jackson.version>
+    <grpc.version>1.84.1</grpc.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <error-prone.version>2.53.0</error-prone.version>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/java.lang=ALL-UNNAMED -XX:+EnableDynamicAgentLoading</argLine>
   </properties>
@@ -217,6 +220,31 @@
             </environmentVariables>
           </configuration>
         </plugin>
+        <!-- With protobuf-maven-plugin, selects the protoc for this machine. -->
+        <plugin>
+          <groupId>kr.motd.maven</groupId>
+          <artifactId>os-maven-plugin</artifactId>
+          <version>1.7.1</version>
+          <executions>
+            <execution>
+              <phase>initialize</phase>
+              <goals>
+                <goal>detect</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <groupId>org.xolstice.maven.plugins</groupId>
+          <artifactId>protobuf-maven-plugin</artifactId>
+          <version>0.6.1</version>
+          <configuration>
+            <protocArtifact>com.google.protobuf:protoc:${protobuf.version}:exe:${os.detected.classifier}</protocArtifact>
+            <pluginId>grpc-java</pluginId>
+            <pluginArtifact>io.grpc:protoc-gen-grpc-java:${grpc.version}:exe:${os.detected.classifier}</pluginArtifact>
+            <checkStaleness>true</checkStaleness>
+          </configuration>
+        </plugin>
         <plugin>
           <artifactId>maven-assembly-plugin</artifactId>
           <version>3.8.0</version>
@@ -350,6 +378,7 @@
                         <include>dev.pulsecache:pulse-transport</include>
                         <include>dev.pulsecache:pulse-runtime</include>
                         <include>dev.pulsecache:pulse-http*</include>
+                        <include>dev.pulsecache:pulse-grpc</include>
                         <include>dev.pulsecache:pulse-replication</include>
                         <include>dev.pulsecache:pulse-store*</include>
                         <include>dev.pulsecache:pulse-postgres*</include>
@@ -370,6 +399,9 @@
     <!-- Uses the classes of an earlier build, so that .ci/test-module can run concurrently. -->
     <profile>
       <id>compiled</id>
+      <properties>
+        <protoc.skip>true</protoc.skip>
+      </properties>
       <build>
         <plugins>
           <plugin>

@@ -172,6 +172,7 @@ final class MembershipCodec {
       }
     }
     YamlNode sidecar = node.get("sidecar");
+    YamlNode grpc = node.get("grpc");
     return new ServiceConfig(
         name,
         entry,
@@ -179,7 +180,8 @@ final class MembershipCodec {
         localHttpPort,
         instances,
         dns,
-        sidecar.isPresent() ? SidecarConfig.decode(sidecar) : null);
+        sidecar.isPresent() ? SidecarConfig.decode(sidecar) : null,
+        grpc.isPresent() ? GrpcConfig.decode(grpc) : null);
   }
 
   private DnsConfig decodeDns(boolean entry, YamlNode node) {

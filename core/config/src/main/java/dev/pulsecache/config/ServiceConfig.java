@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     starts a process, so always zero in a running process
  * @param localHttpPort with a count, the HTTP port of the first instance, or zero for any free port
  * @param sidecar null unless the instances are sidecars of an HTTP application
+ * @param grpc null unless the service has a {@code grpc} section
  */
 public record ServiceConfig(
     String name,
@@ -23,7 +24,8 @@ public record ServiceConfig(
     int localHttpPort,
     List<InstanceConfig> instances,
     @Nullable DnsConfig dns,
-    @Nullable SidecarConfig sidecar) {
+    @Nullable SidecarConfig sidecar,
+    @Nullable GrpcConfig grpc) {
   /**
    * Returns the listed instances, or looks them up, which blocks. A name without an address stands
    * for itself, and shows as an instance that does not answer.

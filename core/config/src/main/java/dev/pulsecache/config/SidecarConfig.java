@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param applicationPort the loopback port on which the application listens
  * @param proxyPort the loopback port of the outbound proxy, store and PostgreSQL operations
+ * @param grpcProxyPort the loopback port for the application's gRPC calls, or zero for none
  * @param cacheablePaths path patterns in which {@code *} is one segment and {@code **} any suffix
  * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record SidecarConfig(
     int applicationPort,
     int proxyPort,
+    int grpcProxyPort,
     List<String> cacheablePaths,
     List<String> constantPaths,
     List<String> ignoredHeaders,
@@ -42,6 +44,7 @@ public record SidecarConfig(
     return new SidecarConfig(
         node.get("application_port").asInt(1, Address.MAX_PORT),
         node.get("proxy_port").asInt(1, Address.MAX_PORT),
+        node.get("grpc_proxy_port").orDefault(0).asInt(0, Address.MAX_PORT),
         node.get("cacheable").asList(SidecarConfig::decodePathPattern),
         node.get("constant").asList(SidecarConfig::decodePathPattern),
         node.get("ignored_headers")
@@ -62,7 +65,7 @@ public record SidecarConfig(
     return decodeMatching(node, "/[!-~&&[^?#]]*", "a path such as /products/*");
   }
 
-  private static String decodeMatching(YamlNode node, String pattern, String description) {
+  static String decodeMatching(YamlNode node, String pattern, String description) {
     String text = node.asString();
     if (!text.matches(pattern)) {
       node.reportError("expected " + description);

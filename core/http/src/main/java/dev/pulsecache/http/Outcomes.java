@@ -34,7 +34,8 @@ public final class Outcomes {
         node, endpoint, key, node.getConfig().requestTimeout().toNanos(), traceContext, responder);
   }
 
-  static void fetchOutcome(
+  /** Like the above, with a timeout that may be shorter than {@code request_timeout}. */
+  public static void fetchOutcome(
       ServiceNode node,
       HostedEndpoint endpoint,
       CallKey key,
@@ -75,6 +76,11 @@ public final class Outcomes {
 
   public static Outcome fromException(ServiceException exception) {
     return Failures.create(Failures.toStatus(exception), String.valueOf(exception.getMessage()));
+  }
+
+  /** Returns the exception that a caller of {@code endpoint} would get for {@code failure}. */
+  public static ServiceException toException(String endpoint, Outcome failure) {
+    return Failures.toException(endpoint, failure.status(), failure.body());
   }
 
   /** Returns the cache status of a write, or of a read that missed. */

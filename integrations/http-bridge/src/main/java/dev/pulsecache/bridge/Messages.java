@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,7 +63,17 @@ public final class Messages {
           "x-b3-flags",
           REQUEST_ID);
 
+  private static final Set<String> HOP_AND_TRACING_NAMES =
+      Stream.of(HOP_HEADERS, List.of(TRACEPARENT), OTHER_TRACING_HEADERS)
+          .flatMap(List::stream)
+          .map(name -> name.toLowerCase().toString())
+          .collect(Collectors.toUnmodifiableSet());
+
   private Messages() {}
+
+  static boolean isHopOrTracingHeader(String lowerCaseName) {
+    return HOP_AND_TRACING_NAMES.contains(lowerCaseName);
+  }
 
   /** Returns the request as the application will see it. Modifies the exchange's headers. */
   public static HttpMessage createRequest(

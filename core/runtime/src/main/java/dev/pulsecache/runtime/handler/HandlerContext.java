@@ -142,6 +142,11 @@ public final class HandlerContext implements IntegrationContext {
   }
 
   @Override
+  public boolean isPending(CallFuture<?> future) {
+    return scope.isPending(future);
+  }
+
+  @Override
   public void whenDone(CallFuture<?> future, Runnable task) {
     scope.whenDone(future, task);
   }

@@ -29,6 +29,9 @@ public interface IntegrationContext extends WriteContext {
   /** Returns the request's W3C trace context. */
   @Nullable String getTraceContext();
 
+  /** Returns whether {@code future}, which is a single call, has no outcome yet. A hit has one. */
+  boolean isPending(CallFuture<?> future);
+
   /** Runs {@code task} once {@code future}, which is a single call, is done. Event loop only. */
   void whenDone(CallFuture<?> future, Runnable task);
 

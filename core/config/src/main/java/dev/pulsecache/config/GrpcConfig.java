@@ -1,0 +1,46 @@
+package dev.pulsecache.config;
+
+import dev.pulsecache.config.yaml.YamlNode;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a service that serves gRPC.
+ *
+ * @param cacheableMethods the full names, such as {@code shop.Catalog/GetProduct}, of unary methods
+ *     that have no side effects
+ * @param ignoredMetadata lower-case names that neither the key nor a cacheable method gets
+ * @param address where the sidecars of its callers send all other calls
+ * @param trustedCalls the further members that the cacheable methods of a Java server may use
+ */
+public record GrpcConfig(
+    Set<String> cacheableMethods,
+    List<String> ignoredMetadata,
+    @Nullable Address address,
+    List<String> trustedCalls) {
+  /** The settings of a Java server whose service has no {@code grpc} section. */
+  public static final GrpcConfig DEFAULT = new GrpcConfig(Set.of(), List.of(), null, List.of());
+
+  static GrpcConfig decode(YamlNode node) {
+    YamlNode address = node.get("address");
+    return new GrpcConfig(
+        Set.copyOf(node.get("cacheable").asList(GrpcConfig::decodeMethodName)),
+        node.get("ignored_metadata").asList(GrpcConfig::decodeMetadataName),
+        address.isPresent() ? address.asScalar(Address::parse, Address.ofLoopback(0)) : null,
+        node.get("trusted_calls").asList(YamlNode::asString));
+  }
+
+  /** Has no wildcard, which would also match a write or a stream that is added later. */
+  private static String decodeMethodName(YamlNode node) {
+    return SidecarConfig.decodeMatching(
+            node, "/?[\\w.]+/\\w+", "a full method name such as shop.Catalog/GetProduct")
+        .replaceFirst("^/", "");
+  }
+
+  private static String decodeMetadataName(YamlNode node) {
+    return SidecarConfig.decodeMatching(node, "[\\w.-]+", "a metadata name")
+        .toLowerCase(Locale.ROOT);
+  }
+}
