@@ -41,6 +41,7 @@ final class NodeMetrics {
     new ManagerMetrics(node::getStats, node.getConfig().memory(), node.transport.getStatistics())
         .bindTo(registry);
     meters.addGauge("running.handlers", node.dispatcher.getAdmission()::getRunningHandlerCount);
+    meters.addGauge("stalled.handlers", node.dispatcher.getAdmission()::getStalledHandlerCount);
     AdmissionController admission = node.dispatcher.getAdmissionController();
     meters.addGauge("admission.limit", () -> (long) admission.getLimit());
     meters.addGauge("admission.waiting.requests", admission::getWaitingCount);

@@ -55,6 +55,7 @@ final class ClusterHistory {
       List<Point> history,
       Map<String, Double> totals,
       List<IncidentLog.Incident> incidents,
+      List<ZoneSummary> zones,
       List<ClusterView.Service> services,
       List<ClusterView.Edge> edges,
       List<ClusterView.Endpoint> endpoints,
@@ -74,6 +75,7 @@ final class ClusterHistory {
   private final Set<String> calledServices = new HashSet<>();
   private ClusterView view =
       new ClusterView(new ClusterFigures(), new ClusterFigures(), List.of(), Set.of());
+  private List<ZoneSummary> zones = List.of();
   private long timeMs;
 
   ClusterHistory(String clusterName, ClusterPoller poller) {
@@ -85,11 +87,12 @@ final class ClusterHistory {
     timeMs = System.currentTimeMillis();
     List<ProcessMonitor> monitors = poller.pollProcesses();
     ClusterFigures figures = ClusterFigures.sumProcesses(monitors);
-    incidents.recordPoll(
-        monitors, figures, poller.getListingFailure(), timeMs, timeMs - RETENTION_MS);
     monitors.forEach(this::addEarlierEdges);
     figures.byCaller.forEach(
         (caller, calls) -> calls.keySet().forEach(endpoint -> addEdge(caller, endpoint)));
+    zones = ZoneSummary.listZones(monitors, calledServices);
+    incidents.recordPoll(
+        monitors, figures, zones, poller.getListingFailure(), timeMs, timeMs - RETENTION_MS);
     // Partial sums would look like a fall in traffic.
     if (window.isEmpty() && !monitors.stream().allMatch(ClusterHistory::isMeasured)) {
       view = new ClusterView(new ClusterFigures(), figures, monitors, calledServices);
@@ -127,6 +130,7 @@ final class ClusterHistory {
         List.copyOf(pointsByService.getOrDefault(service, new ArrayDeque<>())),
         view.sumProcessFigures().toMap(),
         incidents.listIncidents(),
+        zones,
         view.listServices(),
         view.listEdges(calleesByCaller),
         view.listEndpoints(),

@@ -22,9 +22,15 @@ final class ClusterView {
    * @param savedRunRate handler runs that hits have saved, at every level beneath them
    * @param savedShare of the handler runs that there would be without the cache
    * @param unreachableCount entry processes that do not answer, whose clients' errors nobody counts
+   * @param stalledCount requests whose handlers have been running for over half a second. The other
+   *     figures count a request only when it ends.
    */
   record Summary(
-      Traffic traffic, long unreachableCount, double savedRunRate, @Nullable Double savedShare) {}
+      Traffic traffic,
+      long unreachableCount,
+      long stalledCount,
+      double savedRunRate,
+      @Nullable Double savedShare) {}
 
   record Service(
       String name,
@@ -205,6 +211,10 @@ final class ClusterView {
     return new Summary(
         traffic,
         listEntryReadings(monitors).stream().filter(ProcessMonitor.Reading::isUnreachable).count(),
+        Math.round(
+            monitors.stream()
+                .mapToDouble(monitor -> monitor.getReading().getGauge("stalled_handlers"))
+                .sum()),
         savedRate,
         uncachedRate > 0 && traffic.rate() != null ? savedRate / uncachedRate : null);
   }

@@ -20,11 +20,13 @@ final class IncidentLog {
   /** In the order in which the page lists them: causes before their effects. */
   enum Kind {
     MEMBERSHIP_UNKNOWN,
+    ZONE_DOWN,
     NO_QUORUM,
     NO_LEADER,
     UNREACHABLE,
     NOT_READY,
     AUDIT_FAILED,
+    REQUESTS_STALLED,
     REQUESTS_FAILING,
     LEASE_OVERDUE
   }
@@ -42,6 +44,7 @@ final class IncidentLog {
   void recordPoll(
       List<ProcessMonitor> monitors,
       ClusterFigures figures,
+      List<ZoneSummary> zones,
       @Nullable String listingFailure,
       long timeMs,
       long oldestMs) {
@@ -49,6 +52,9 @@ final class IncidentLog {
     if (listingFailure != null) {
       recordCondition(Kind.MEMBERSHIP_UNKNOWN, "", listingFailure);
     }
+    zones.stream()
+        .filter(zone -> 2 * zone.unreachableCount() > zone.processCount())
+        .forEach(zone -> recordCondition(Kind.ZONE_DOWN, "", zone.name()));
     checkProcesses(monitors);
     checkShards(monitors);
     checkEndpoints(figures);
@@ -85,6 +91,9 @@ final class IncidentLog {
         recordCondition(Kind.NOT_READY, monitor.getService(), monitor.process.id());
       }
       // The fault is that of a callee or of the network, and not of this service.
+      if (reading.getGauge("stalled_handlers") > 0) {
+        recordCondition(Kind.REQUESTS_STALLED, "", monitor.getService());
+      }
       if (reading.getGauge("late_links") > 0) {
         recordCondition(Kind.LEASE_OVERDUE, "", monitor.getService());
       }

@@ -4,11 +4,13 @@ const MAX_ALERT_SUBJECT_COUNT = 5;
 const MAX_CAUSE_COUNT = 5;
 const INCIDENT_TITLES = {
   MEMBERSHIP_UNKNOWN: 'Cannot list the processes',
+  ZONE_DOWN: 'Zone unreachable',
   NO_QUORUM: 'No quorum',
   NO_LEADER: 'No leader',
   UNREACHABLE: 'Unreachable',
   NOT_READY: 'Not ready',
   AUDIT_FAILED: 'Audit failed, caching stopped',
+  REQUESTS_STALLED: 'Requests stalled',
   REQUESTS_FAILING: 'Requests failing',
   LEASE_OVERDUE: 'Waiting for a lease from a callee',
 };
@@ -33,7 +35,7 @@ function renderAlerts({incidents, endpoints}) {
 }
 
 function listHeadlines({summary, totals}) {
-  const {traffic, unreachableCount, savedRunRate, savedShare} = summary ?? {traffic: {}};
+  const {traffic, unreachableCount, stalledCount, savedRunRate, savedShare} = summary ?? {traffic: {}};
   const getTotal = name => summary ? totals[name] ?? 0 : null;
   const formatMemory = name => summary ? formatBytes(totals[name]) : '–';
   // Nobody counts the requests and errors of an unreachable entry process's clients.
@@ -42,7 +44,8 @@ function listHeadlines({summary, totals}) {
   const errorDetail = unreachableCount > 0 ? `unreachable entry processes: ${unreachableCount}`
     : `${formatShare(traffic.errorRate / traffic.rate)} of requests`;
   return [
-    ['Requests', formatEntryRate(traffic.rate), `${formatShare(traffic.hitShare)} of reads hit`],
+    ['Requests', formatEntryRate(traffic.rate), `${formatShare(traffic.hitShare)} of ${stalledCount > 0 ? 'completed ' : ''}reads hit`],
+    ['Stalled', formatNumber(stalledCount), 'requests running for over 0.5 s', stalledCount > 0],
     ['Errors', formatEntryRate(traffic.errorRate), errorDetail, traffic.errorRate > 0 || unreachableCount > 0],
     ['Read p99', formatLatency(traffic.readP99Ms), `write p99 ${formatLatency(traffic.writeP99Ms)}`],
     ['Calls saved', formatRate(savedRunRate), `${formatShare(savedShare)} of calls at all levels`],
@@ -73,7 +76,7 @@ const createMeter = share => createHtml('span', {}, formatShare(share), createHt
 const TRAFFIC_COLUMNS = [
   ['Calls/s', ({traffic}) => formatNumber(traffic.rate)],
   ['Hit rate', ({traffic}) => createHtml('b', {class: getHitClass(traffic)}, formatShare(traffic.hitShare))],
-  ['Errors/s', ({traffic}) => createHtml('span', {class: traffic.errorRate > 0 ? 'error' : 'none'}, formatNumber(traffic.errorRate))],
+  ['Errors/s', ({traffic}) => createFaultCount(traffic.errorRate)],
 ];
 
 const listLargest = rates => sortDescending(Object.entries(rates), ([, rate]) => rate).slice(0, MAX_CAUSE_COUNT);
@@ -100,7 +103,26 @@ function compareEndpoints(a, b) {
   return b.traffic.errorRate - a.traffic.errorRate || sumValues(b.missRates) - sumValues(a.missRates) || b.traffic.rate - a.traffic.rate;
 }
 
+const createFaultCount = count => createHtml('span', {class: count > 0 ? 'error' : 'none'}, formatNumber(count));
+
+function renderZones(zones) {
+  getElement('zones-section').hidden = zones.length === 0;
+  renderTable('zones', zones, [
+    ['Zone', zone => zone.name],
+    ['Processes', zone => zone.processCount],
+    ['Unreachable', zone => createFaultCount(zone.unreachableCount)],
+    ['Not ready', zone => createFaultCount(zone.notReadyCount)],
+    ['Shard leaders', zone => zone.leaderCount],
+    ['Requests/s', ({summary}) => formatNumber(summary.traffic.rate)],
+    ['Errors/s', ({summary}) => createFaultCount(summary.traffic.errorRate)],
+    ['Stalled', ({summary}) => createFaultCount(summary.stalledCount)],
+    ['Read p99', ({summary}) => formatLatency(summary.traffic.readP99Ms)],
+    ['Write p99', ({summary}) => formatLatency(summary.traffic.writeP99Ms)],
+  ]);
+}
+
 function renderTables(state, selectedName) {
+  renderZones(state.zones);
   const isSelected = name => !selectedName || name === selectedName;
   const listMeasured = items => state.summary ? items : [];
   const endpoints = state.endpoints.filter(endpoint => isSelected(endpoint.service)).toSorted(compareEndpoints);

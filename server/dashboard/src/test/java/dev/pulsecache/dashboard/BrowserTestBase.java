@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.File;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -50,6 +52,21 @@ abstract class BrowserTestBase {
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptionsInstanceOf(WebDriverException.class)
         .untilAsserted(assertion::run);
+  }
+
+  /** Returns the cells of the row whose first cell contains {@code label}, read in one step. */
+  static List<String> getCells(String tableId, String label) {
+    WebElement table = browser.findElement(By.id(tableId));
+    var cells =
+        (List<?>)
+            browser.executeScript(
+                """
+                const row = [...arguments[0].rows].find(row => row.cells[0].textContent.includes(arguments[1]));
+                return [...row.cells].map(cell => cell.textContent);
+                """,
+                table,
+                label);
+    return cells.stream().map(String::valueOf).toList();
   }
 
   /** Skips the tests if the program is not in {@code PATH}, except in CI. */

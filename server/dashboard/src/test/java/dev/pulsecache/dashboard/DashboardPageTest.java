@@ -88,6 +88,20 @@ class DashboardPageTest extends BrowserTestBase {
   }
 
   @Test
+  void showsALostZoneAndTheRequestsThatStallInAnother() throws IOException {
+    cluster.addGateway("east").addGauge("stalled.handlers", () -> 17);
+    cluster.addGateway("west");
+    cluster.stopProcess("gateway-west");
+    browser.get(cluster.getUrl());
+
+    waitUntil(() -> assertThat(getText("totals").lines()).containsSequence("Stalled", "17"));
+    waitUntil(() -> assertThat(getText("alerts")).containsPattern("Zone unreachable since .*west"));
+    waitUntil(
+        () -> assertThat(getCells("zones", "east")).startsWith("east", "1", "0").contains("17"));
+    waitUntil(() -> assertThat(getCells("zones", "west")).startsWith("west", "1", "1"));
+  }
+
+  @Test
   void keepsAClickAndATextSelectionAcrossUpdates() throws IOException {
     Meters gateway = cluster.addService("gateway");
     addCalls(gateway, "prices.get_price");

@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
-import org.openqa.selenium.WebElement;
 
 /** Compares the page's figures with known traffic on a cluster of real processes. */
 public class LiveClusterTest extends BrowserTestBase {
@@ -252,21 +251,6 @@ public class LiveClusterTest extends BrowserTestBase {
             .method(method, HttpRequest.BodyPublishers.noBody())
             .build(),
         HttpResponse.BodyHandlers.discarding());
-  }
-
-  /** Returns the cells of the row whose first cell contains {@code label}, read in one step. */
-  private static List<String> getCells(String tableId, String label) {
-    WebElement table = browser.findElement(By.id(tableId));
-    var cells =
-        (List<?>)
-            browser.executeScript(
-                """
-                const row = [...arguments[0].rows].find(row => row.cells[0].textContent.includes(arguments[1]));
-                return [...row.cells].map(cell => cell.textContent);
-                """,
-                table,
-                label);
-    return cells.stream().map(String::valueOf).toList();
   }
 
   private static double parseRate(String text) {

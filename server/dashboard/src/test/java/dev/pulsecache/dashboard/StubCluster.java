@@ -43,6 +43,13 @@ final class StubCluster implements AutoCloseable {
         address -> new InstanceConfig(name + "-0", name, address, address, null), List.of());
   }
 
+  Meters addGateway(String zone) throws IOException {
+    return addProcess(
+        address ->
+            new InstanceConfig("gateway-" + zone, "gateway", address, address, address, zone),
+        List.of());
+  }
+
   void addReplica(CacheRoutes.HotKeyReport hotKey) throws IOException {
     addProcess(
             address -> new ReplicaConfig("store-0", 0, address, address, address, Path.of("")),

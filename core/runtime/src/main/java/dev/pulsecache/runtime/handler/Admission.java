@@ -39,6 +39,10 @@ public final class Admission {
     this.lastTickNs = clock.getMonotonicNs();
   }
 
+  public int getStalledHandlerCount() {
+    return runningHandlers.stalls.getStalledCount();
+  }
+
   public int getRunningHandlerCount() {
     return runningHandlers.getRunCount();
   }

@@ -51,6 +51,10 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   final HostedEndpoint endpoint;
   final CallKey key;
+
+  /** Set by {@link StallCounter}. */
+  long startPeriod;
+
   private final IoLoop loop;
   private final Clock clock;
   private final RunningHandlers runningHandlers;

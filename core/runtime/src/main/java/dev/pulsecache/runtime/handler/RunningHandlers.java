@@ -23,6 +23,7 @@ final class RunningHandlers {
   private static final int HEAP_BYTES_PER_HANDLER = 8192;
   private static final long LOG_INTERVAL_NS = 10_000_000_000L;
 
+  final StallCounter stalls = new StallCounter();
   private final long limit;
   private final Clock clock;
   private final DeadlineList deadlines = new DeadlineList();
@@ -73,11 +74,13 @@ final class RunningHandlers {
     runCount++;
     run.endpoint.runningHandlerCount++;
     run.endpoint.handlerRunCount++;
+    run.startPeriod = stalls.recordStart();
     deadlines.add(run);
   }
 
   void removeRun(HandlerRun run, boolean isOverdue) {
     runCount--;
+    stalls.recordEnd(run.startPeriod);
     run.endpoint.runningHandlerCount--;
     if (isOverdue) {
       run.endpoint.overdueHandlerCount--;
@@ -103,6 +106,7 @@ final class RunningHandlers {
   }
 
   void tick(long nowNs) {
+    stalls.tick(nowNs);
     deadlines.expireOverdue(nowNs);
   }
 }
