@@ -11,6 +11,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -89,17 +92,48 @@ final class Connections {
   @CanIgnoreReturnValue
   static <T> T useConnectionWithTimeout(
       DataSource dataSource, Duration timeout, SqlFunction<T> function) throws SQLException {
-    return useConnection(
-        dataSource,
-        /* isAutoCommit= */ true,
-        connection -> {
-          int previousTimeoutMs = connection.getNetworkTimeout();
-          connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
-          try (SqlCloseable _ =
-              () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
-            return function.apply(connection);
+    return useAndClose(dataSource.getConnection(), timeout, function);
+  }
+
+  /** Like {@link #useConnectionWithTimeout}, but also limits the wait for an exhausted pool. */
+  static <T> T usePoolWithTimeout(DataSource pool, Duration timeout, SqlFunction<T> function)
+      throws SQLException {
+    var borrowed = new CompletableFuture<Connection>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Connection connection = pool.getConnection();
+            if (!borrowed.complete(connection)) {
+              connection.close();
+            }
+          } catch (SQLException | RuntimeException e) {
+            borrowed.completeExceptionally(e);
           }
         });
+    Connection connection;
+    try {
+      connection = borrowed.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    } catch (CompletionException e) {
+      throw new SQLException("the pool has given no connection within " + timeout, e.getCause());
+    }
+    return useAndClose(connection, timeout, function);
+  }
+
+  private static <T> T useAndClose(Connection connection, Duration timeout, SqlFunction<T> function)
+      throws SQLException {
+    try (connection) {
+      return useInMode(
+          connection,
+          /* isAutoCommit= */ true,
+          _ -> {
+            int previousTimeoutMs = connection.getNetworkTimeout();
+            connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+            try (SqlCloseable _ =
+                () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
+              return function.apply(connection);
+            }
+          });
+    }
   }
 
   /** Avoids the pool if it can, since all its borrowers may be waiting for a second connection. */

@@ -162,14 +162,12 @@ final class GenerationRenewer {
       return false;
     }
     long incarnation = lease.fetchIncarnation(getDeadlineNs());
-    SqlFunction<GenerationSequence.Advance> advance =
-        connection ->
-            observation.getSequence().advanceGeneration(connection, incarnation, expected, stored);
     Generation recorded =
-        (isPoolExhausted.getAsBoolean()
-                ? Connections.useSecondConnection(dataSource, advance)
-                : Connections.useConnectionWithTimeout(
-                    dataSource, DatabaseMonitor.POLL_TIMEOUT, advance))
+        useConnection(
+                connection ->
+                    observation
+                        .getSequence()
+                        .advanceGeneration(connection, incarnation, expected, stored))
             .recorded();
     if (recorded.number() <= lastRecorded.number()
         || !checkRecorded(observation.sourceId, recorded)) {
@@ -184,18 +182,14 @@ final class GenerationRenewer {
 
   private boolean hasDatabaseLostGenerations(long sourceId) throws SQLException {
     Generation stored = guard.fetchStored(sourceId, store.createStore(getDeadlineNs()));
-    Generation recorded =
-        Connections.useConnectionWithTimeout(
-            dataSource, DatabaseMonitor.POLL_TIMEOUT, Generation::fetch);
+    Generation recorded = useConnection(Generation::fetch);
     return stored != null && recorded.number() < stored.number() - 1;
   }
 
   /** Returns the 32-bit ids of the committing transactions that no block of this store names. */
   private List<Long> listTransactionsWithoutBlock(long sourceId) throws SQLException {
     List<String> ids =
-        Connections.useConnectionWithTimeout(
-            dataSource,
-            DatabaseMonitor.POLL_TIMEOUT,
+        useConnection(
             connection ->
                 Connections.queryColumn(connection, "SELECT pulse.list_committing_transactions()"));
     if (ids.isEmpty()) {
@@ -218,6 +212,13 @@ final class GenerationRenewer {
     } finally {
       hasCheckFailed = !hasAnswer;
     }
+  }
+
+  /** The pool's own timeout may exceed the lease, and the pool can run out after the check. */
+  private <T> T useConnection(SqlFunction<T> function) throws SQLException {
+    return isPoolExhausted.getAsBoolean()
+        ? Connections.useSecondConnection(dataSource, function)
+        : Connections.usePoolWithTimeout(dataSource, DatabaseMonitor.POLL_TIMEOUT, function);
   }
 
   private long getDeadlineNs() {

@@ -51,6 +51,8 @@ final class PinnedSettingsTest extends TrackerTestBase {
   /** Unlike the JDBC driver, psql and many of a sidecar's clients set no time zone. */
   @Test
   void sessionOfExternalClientKeepsItsTimeZoneOrIsNotCached() throws Exception {
+    // The session's hash changes when the tracker attaches the database.
+    cluster.callUntilCached(READER, SCRIPT, addQueryScript(tracker, BYTES_SQL));
     assertThat(server.runPsql(SESSION_QUERY)).contains("TimeZone", "pulse postgres install");
 
     server.runPsql("SELECT pulse.pin_settings()");

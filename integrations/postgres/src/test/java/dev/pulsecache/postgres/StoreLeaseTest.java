@@ -11,6 +11,7 @@ import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,25 @@ final class StoreLeaseTest extends TrackerTestBase {
             });
         assertThat(Generation.fetch(session).number()).isGreaterThan(number + 2);
       }
+    }
+  }
+
+  @Test
+  void waitForAnExhaustedPoolEndsAndLeaksNoConnection() throws SQLException {
+    try (var pool = new HikariDataSource()) {
+      pool.setJdbcUrl(server.getUrl());
+      pool.setMaximumPoolSize(1);
+      pool.setConnectionTimeout(600_000);
+      try (Connection _ = pool.getConnection()) {
+        assertThat(
+                catchThrowable(
+                    () -> Connections.usePoolWithTimeout(pool, Duration.ofMillis(50), _ -> 1)))
+            .hasMessageContaining("no connection within");
+      }
+
+      waitUntil(() -> pool.getHikariPoolMXBean().getThreadsAwaitingConnection() == 0);
+      assertThat(Connections.<Integer>usePoolWithTimeout(pool, StoreCluster.TIMEOUT, _ -> 1))
+          .isOne();
     }
   }
 
