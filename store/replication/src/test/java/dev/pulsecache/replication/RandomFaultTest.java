@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Overlapping faults under load. For a longer run, set -Dfault.rounds and -Dfault.seed. */
 class RandomFaultTest extends GroupTestBase {
@@ -17,8 +17,12 @@ class RandomFaultTest extends GroupTestBase {
   private final Map<String, Path> backups = new HashMap<>();
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsEveryAcknowledgedEntry(boolean hasSyncRecords) throws Exception {
+  @CsvSource({"false,3", "true,3", "true,5"})
+  void keepsEveryAcknowledgedEntry(boolean hasSyncRecords, int replicaCount) throws Exception {
+    if (replicaCount == 5) {
+      group.assignAddress("d");
+      group.assignAddress("e");
+    }
     group.hasSyncRecords = hasSyncRecords;
     group.snapshotThresholdBytes = 2048;
     group.leaderTimeout = Duration.ofMillis(150);
@@ -70,10 +74,13 @@ class RandomFaultTest extends GroupTestBase {
     group.healPartition();
     if (random.nextInt(3) > 0) {
       group.isolateReplica(id);
+      if (group.getMembers().size() == 5) {
+        group.isolateReplica(pickId());
+      }
     }
   }
 
   private String pickId() {
-    return group.getMembers().get(random.nextInt(3)).id();
+    return group.getMembers().get(random.nextInt(group.getMembers().size())).id();
   }
 }

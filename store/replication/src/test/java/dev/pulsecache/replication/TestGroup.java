@@ -154,6 +154,12 @@ public final class TestGroup implements AutoCloseable {
         hasSyncRecords ? getSyncRecordFile(id) : null);
   }
 
+  /** Makes the sync record of the stopped replica {@code id} date from an earlier boot. */
+  void rebootHost(String id) throws IOException {
+    Path marker = getDataDirectory(id).resolve("needs-sync-record");
+    Files.writeString(marker, Files.readAllLines(marker).getFirst() + "\nearlier boot\n");
+  }
+
   Path getSyncRecordFile(String id) {
     return directory.resolve("records", id);
   }

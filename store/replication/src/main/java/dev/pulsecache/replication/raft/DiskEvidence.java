@@ -3,6 +3,7 @@ package dev.pulsecache.replication.raft;
 import dev.pulsecache.replication.disk.SyncRecord.Comparison;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that shows whether a starting replica's data is its latest, and the one decision that
@@ -12,10 +13,16 @@ import java.util.UUID;
  * known to a second member, so one foreign directory never displaces another. The wall clock orders
  * unrelated start ids, and decides only between discarding data and waiting for the operator.
  *
+ * <p>A peer that does not answer may have formed a majority with an earlier process of this
+ * replica. Every majority has a member in common with a majority of {@linkplain
+ * ReplicaStatus#isWitness witnesses}, so nothing is decided without one, unless all peers answer.
+ * See journal/restart-with-a-majority.md.
+ *
  * @param syncRecord the comparison of the local data with its sync record
- * @param peers the statuses of all other members
+ * @param peers the statuses of the other members that have answered
  */
-record DiskEvidence(ReplicaStatus local, Comparison syncRecord, List<ReplicaStatus> peers) {
+record DiskEvidence(
+    ReplicaStatus local, Comparison syncRecord, List<ReplicaStatus> peers, int memberCount) {
   enum Verdict {
     CURRENT,
     /** The data is part of the group's history, but may lack entries that it had acknowledged. */
@@ -23,16 +30,43 @@ record DiskEvidence(ReplicaStatus local, Comparison syncRecord, List<ReplicaStat
     /** The group has continued without the data. */
     SUPERSEDED,
     /** No peer knows the data, but it may be newer than theirs. */
-    CONFLICTING
+    CONFLICTING,
+    /** More peers must answer. */
+    UNDECIDED
   }
 
   Verdict decideVerdict() {
+    if (findQuorum() == null) {
+      return Verdict.UNDECIDED;
+    }
     Verdict lineage = checkLineage();
     return lineage == Verdict.CURRENT
             && (syncRecord != Comparison.CONSISTENT
                 || getWitnessedIndex() > local.lastEntry().index())
         ? Verdict.INCOMPLETE
         : lineage;
+  }
+
+  /**
+   * Returns the peers whose statuses bound all that the group has committed or voted for, or null
+   * if too few have answered. Until the local data is verified, every answer is evidence about it.
+   */
+  @Nullable List<ReplicaStatus> findQuorum() {
+    List<ReplicaStatus> witnesses =
+        peers.stream()
+            .filter(peer -> peer.isWitness() && (peer.isVerified() || !local.isVerified()))
+            .toList();
+    if (witnesses.size() + (local.isWitness() ? 1 : 0) <= memberCount / 2) {
+      return hasEveryPeer() ? peers : null;
+    }
+    return !local.isVerified()
+            || (hasEveryPeer() && peers.stream().allMatch(ReplicaStatus::isVerified))
+        ? peers
+        : witnesses;
+  }
+
+  private boolean hasEveryPeer() {
+    return peers.size() == memberCount - 1;
   }
 
   /**
@@ -59,7 +93,11 @@ record DiskEvidence(ReplicaStatus local, Comparison syncRecord, List<ReplicaStat
     if (syncRecord == Comparison.DATA_FORKED && peers.stream().anyMatch(this::hasOriginalData)) {
       return Verdict.SUPERSEDED;
     }
-    if (states.stream().allMatch(peer -> peer.findStartIdOf(own) == null)) {
+    boolean isGroupRunning =
+        peers.stream().filter(ReplicaStatus::recovered).count() > memberCount / 2;
+    if (hasEveryPeer()
+        && !isGroupRunning
+        && states.stream().allMatch(peer -> peer.findStartIdOf(own) == null)) {
       // Every peer is empty, or has the data of a release without start ids.
       return local.logTail().compareWith(peers.stream().map(ReplicaStatus::logTail).toList());
     }
@@ -71,11 +109,12 @@ record DiskEvidence(ReplicaStatus local, Comparison syncRecord, List<ReplicaStat
       }
     }
     if (states.stream().anyMatch(peer -> peer.knowsDataOf(own))) {
-      return Verdict.CURRENT;
+      // A missing peer might confirm one that knows a successor.
+      return hasEveryPeer() || states.stream().noneMatch(peer -> peer.knowsSuccessorOf(own))
+          ? Verdict.CURRENT
+          : Verdict.UNDECIDED;
     }
-    return peers.stream().allMatch(ReplicaStatus::recovered)
-        ? Verdict.SUPERSEDED
-        : Verdict.CONFLICTING;
+    return isGroupRunning ? Verdict.SUPERSEDED : Verdict.CONFLICTING;
   }
 
   /** Returns whether {@code peer} has complete data, and had no part in the local fork. */

@@ -82,6 +82,10 @@ final class RaftStorage implements RaftStore, Closeable {
     writer.recordStart(previousIds, isDataLost);
   }
 
+  void recordProof() throws IOException {
+    syncRecord.recordProof(directory);
+  }
+
   void recordPeerIndex(String peerId, long index) {
     writer.setPeerIndexes(getPeerIndexes().withIndex(peerId, index));
   }

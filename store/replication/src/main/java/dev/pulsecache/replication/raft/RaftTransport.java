@@ -234,17 +234,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public void onConnected(String peerId) {
-    runner.runTask(
-        () -> {
-          FollowerState follower = findFollower(new MemberEndpoint(peerId));
-          if (follower != null) {
-            // The peer may have restarted without the entries that it acknowledged.
-            follower.matchIndex(0);
-            follower.nextIndex(getLastLogIndex() + 1);
-            follower.resetRequestBackoff();
-          }
-          gate.handleConnection(peerId);
-        });
+    runner.runTask(() -> gate.handleConnection(peerId));
   }
 
   @Override

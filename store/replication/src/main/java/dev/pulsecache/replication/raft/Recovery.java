@@ -10,16 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds what a replica may have voted for and acknowledged before it started. It does no I/O.
  *
- * <p>A restored copy of a disk looks like a current one, so no start trusts the disk. The replica
- * collects the status of <em>every</em> peer in rounds, and sends no Raft message meanwhile.
+ * <p>A restored copy of a disk looks like a current one, so a starting replica collects the status
+ * of a {@linkplain DiskEvidence#findQuorum quorum} in rounds, and sends no Raft message meanwhile.
  *
  * <ol>
- *   <li>After the {@link Registration}, every peer has discarded the previous process's connection
- *       and acknowledgements. Any entry that they helped to commit is therefore committed by now,
- *       and is in a peer's log.
- *   <li>Any later round yields a {@link Bound}. A candidate stores its term before it asks for
- *       votes, so the highest term is at least that of every lost vote. A log that is not before
- *       the most advanced log contains every committed entry.
+ *   <li>After the {@link Registration}, the quorum has discarded the previous process's connection,
+ *       votes and acknowledgements. Any other peer does so before it receives another message from
+ *       a member of the quorum. A majority that counts the previous process has therefore been
+ *       formed by now, and a member of the quorum has its term and its entries.
+ *   <li>Any later round yields a {@link Bound}. The highest term is at least that of every lost
+ *       vote that counted. A log that is not before the most advanced log contains every committed
+ *       entry.
  * </ol>
  *
  * <p>The replica then follows leaders, but votes only in later terms and as if it had that log.
@@ -51,8 +52,8 @@ final class Recovery {
   }
 
   /**
-   * Returns a number that rises whenever two members recover at once, as only then can committed
-   * entries be lost. Every member learns it before such a recovery ends.
+   * Returns a number that rises whenever two members recover at once while no majority is running,
+   * as only then can committed entries be lost. The quorum learns it before such a recovery ends.
    */
   long getRecoveryEpoch() {
     return recoveryEpoch;
@@ -93,17 +94,16 @@ final class Recovery {
     }
   }
 
-  /**
-   * Returns the responses of the current round, which every peer has answered, and starts the next.
-   */
-  List<ReplicaStatus> finishRound() {
-    List<ReplicaStatus> peers = List.copyOf(responses.values());
-    responses.clear();
-    round++;
-    return peers;
+  List<ReplicaStatus> getResponses() {
+    return List.copyOf(responses.values());
   }
 
-  /** Determines the state of the group from a round in which every member's data is verified. */
+  void startNextRound() {
+    responses.clear();
+    round++;
+  }
+
+  /** Determines the state of the group from a quorum whose data is verified. */
   void evaluateGroup(ReplicaStatus localStatus, List<ReplicaStatus> peers) {
     List<ReplicaStatus> statuses = new ArrayList<>(peers);
     statuses.add(localStatus);
@@ -111,13 +111,14 @@ final class Recovery {
         statuses.stream()
             .anyMatch(status -> status.quarantined() || status.lastEntry().index() > 0);
     statuses.forEach(status -> raiseRecoveryEpoch(status.recoveryEpoch()));
-    if (hadData && !hasStartedEpoch && !peers.stream().allMatch(ReplicaStatus::recovered)) {
+    int majority = peerIds.size() / 2 + 1;
+    long runningCount = peers.stream().filter(ReplicaStatus::recovered).count();
+    if (hadData && !hasStartedEpoch && runningCount < Math.min(peers.size(), majority)) {
       hasStartedEpoch = true;
       // Random, because a restart of all members begins again at 0.
       recoveryEpoch += new SecureRandom().nextLong(1, 1L << 40);
     }
-    majorityLost =
-        hadData && statuses.stream().filter(ReplicaStatus::complete).count() <= statuses.size() / 2;
+    majorityLost = hadData && statuses.stream().filter(ReplicaStatus::complete).count() < majority;
     groupEmpty = !hadData && statuses.stream().noneMatch(ReplicaStatus::complete);
   }
 

@@ -6,7 +6,10 @@ import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.replication.raft.ReplicaStatus.Creation;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.PreVoteRequest;
@@ -34,6 +37,12 @@ final class RecoveryGate {
   private static final Logger logger = LoggerFactory.getLogger(RecoveryGate.class);
   private static final int WARNING_INTERVAL_TICKS = 100;
 
+  /** For this long, a start waits for all peers, because each may expose an old disk. */
+  private static final int PEER_WAIT_TICKS = 5;
+
+  /** The wait if no peer is running, because then the others are probably starting too. */
+  private static final int JOINT_START_WAIT_TICKS = 100;
+
   private final String localId;
   private final String groupId;
   private final Supplier<RaftNodeImpl> node;
@@ -44,6 +53,7 @@ final class RecoveryGate {
   private final Supplier<String> members;
   private final Recovery recovery;
   private final SyncRecord.Comparison syncRecord;
+  private final boolean hasProof;
   private final Registration registration;
   private final TaskRunner.Task dataReset;
   private @Nullable LogTail logTail;
@@ -96,6 +106,10 @@ final class RecoveryGate {
               : "it is an old copy that lacks the sync in",
           recordFile);
     }
+    hasProof =
+        recordFile != null
+            && syncRecord == SyncRecord.Comparison.CONSISTENT
+            && SyncRecord.provesData(recordFile, settings.dataDirectory());
     registration =
         new Registration(localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
@@ -161,20 +175,24 @@ final class RecoveryGate {
     if (!recovered && ++tickCount % WARNING_INTERVAL_TICKS == 0) {
       logProgress();
     }
+    if (!recovered && findQuorum() != null) {
+      finishRound();
+    }
     requestStatuses();
   }
 
   /** Tells the peer which process has connected, before any other message. */
   void handleConnection(String peerId) throws IOException {
+    discardAcknowledgements(peerId);
     registration.handleConnection(peerId);
-    sender.accept(peerId, new PeerMessage.StatusResponse(/* round= */ 0, getLocalStatus()));
+    sendStatus(peerId);
     requestStatuses();
   }
 
-  /** Asks the peers that have not answered in the current round. */
+  /** Also asks the peers that have answered in this round, because they may become witnesses. */
   private void requestStatuses() throws IOException {
     if (!recovered) {
-      for (String peerId : recovery.getPendingPeerIds()) {
+      for (String peerId : peerIds) {
         sender.accept(peerId, new PeerMessage.StatusRequest(recovery.getRound(), getLocalStatus()));
       }
       finishRoundIfAnswered();
@@ -182,13 +200,12 @@ final class RecoveryGate {
   }
 
   void handleStatusRequest(String peerId, PeerMessage.StatusRequest request) throws IOException {
-    recovery.raiseRecoveryEpoch(request.senderStatus().recoveryEpoch());
-    registration.recordPeer(request.senderStatus().registration());
+    recordStatus(request.senderStatus());
     sender.accept(peerId, new PeerMessage.StatusResponse(request.round(), getLocalStatus()));
   }
 
   void handleStatusResponse(String peerId, PeerMessage.StatusResponse response) throws IOException {
-    registration.recordPeer(response.status().registration());
+    recordStatus(response.status());
     // With an outdated address, this replica could form a second majority with a replaced one.
     if (!recovered && response.status().members().equals(members.get())) {
       recovery.addResponse(peerId, response.round(), response.status());
@@ -196,21 +213,79 @@ final class RecoveryGate {
     }
   }
 
+  /**
+   * Passes a new start id on before any other message, so that no peer counts this replica in a
+   * majority with the earlier process, whose successor may have forgotten its part.
+   */
+  private void recordStatus(ReplicaStatus status) throws IOException {
+    boolean isEpochRaised = status.recoveryEpoch() > getRecoveryEpoch();
+    recovery.raiseRecoveryEpoch(status.recoveryEpoch());
+    List<String> restartedIds = registration.recordPeer(status.registration());
+    restartedIds.forEach(this::discardAcknowledgements);
+    if (!restartedIds.isEmpty() && node.get().state().role() == RaftRole.CANDIDATE) {
+      node.get().toFollower(node.get().state().term());
+    }
+    if (isEpochRaised || !restartedIds.isEmpty()) {
+      peerIds.forEach(this::sendStatus);
+    }
+  }
+
+  /** The peer may have restarted without the entries that it acknowledged. */
+  private void discardAcknowledgements(String peerId) {
+    LeaderState leader = node.get().state().leaderState();
+    FollowerState follower =
+        leader == null ? null : leader.getFollowerStateOrNull(new MemberEndpoint(peerId));
+    if (follower != null) {
+      follower.matchIndex(0);
+      follower.nextIndex(getLastEntry().index() + 1);
+      follower.resetRequestBackoff();
+    }
+  }
+
+  private void sendStatus(String peerId) {
+    sender.accept(peerId, new PeerMessage.StatusResponse(/* round= */ 0, getLocalStatus()));
+  }
+
   /** Ends the recovery if the log, which a follower syncs as it appends, has reached the bound. */
   void checkProgress() throws IOException {
     if (!recovered && recovery.isElectable(getLastEntry())) {
       directory.markComplete();
+      storage.recordProof();
       recovered = true;
       logger.info("{} has caught up at log index {}", localId, getLastEntry().index());
     }
   }
 
   private void finishRoundIfAnswered() throws IOException {
-    if (!recovery.getPendingPeerIds().isEmpty()) {
-      return;
+    if (recovery.getPendingPeerIds().isEmpty()) {
+      finishRound();
     }
+  }
+
+  private DiskEvidence collectEvidence() {
+    return new DiskEvidence(
+        getLocalStatus(), syncRecord, recovery.getResponses(), peerIds.size() + 1);
+  }
+
+  private @Nullable List<ReplicaStatus> findQuorum() {
+    List<ReplicaStatus> quorum = collectEvidence().findQuorum();
+    if (quorum == null || quorum.size() == peerIds.size()) {
+      return quorum;
+    }
+    boolean isPeerRunning = quorum.stream().anyMatch(ReplicaStatus::recovered);
+    return tickCount > (isPeerRunning ? PEER_WAIT_TICKS : JOINT_START_WAIT_TICKS) ? quorum : null;
+  }
+
+  private void finishRound() throws IOException {
     Registration.Phase previousPhase = registration.getPhase();
-    evaluateRound(recovery.finishRound());
+    if (previousPhase == Registration.Phase.UNVERIFIED) {
+      verifyLocalData(collectEvidence());
+    }
+    List<ReplicaStatus> quorum = findQuorum();
+    recovery.startNextRound();
+    if (quorum != null) {
+      evaluateRound(quorum);
+    }
     checkProgress();
     Recovery.Bound bound = recovery.getBound();
     if (bound != null || recovery.isMajorityLost()) {
@@ -229,9 +304,6 @@ final class RecoveryGate {
 
   private void evaluateRound(List<ReplicaStatus> peers) throws IOException {
     List<Registration.State> states = peers.stream().map(ReplicaStatus::registration).toList();
-    if (registration.getPhase() == Registration.Phase.UNVERIFIED) {
-      verifyLocalData(new DiskEvidence(getLocalStatus(), syncRecord, peers));
-    }
     unverifiedIds =
         Stream.concat(states.stream(), Stream.of(registration.getState()))
             .filter(state -> state.phase() == Registration.Phase.UNVERIFIED)
@@ -250,9 +322,12 @@ final class RecoveryGate {
       recovery.updateBound(getLocalStatus(), peers);
     }
     StartIds previousIds = directory.getStartIds();
-    registration.advancePhase(states);
+    registration.advancePhase(states, /* hasEveryPeer= */ peers.size() == peerIds.size());
     if (!previousIds.equals(directory.getStartIds())) {
       storage.recordStart(previousIds, !directory.isComplete() && !recovery.isGroupEmpty());
+      if (isProven()) {
+        storage.recordProof();
+      }
     }
   }
 
@@ -277,7 +352,7 @@ final class RecoveryGate {
         dataReset.run();
         logTail = null;
       }
-      case CONFLICTING -> {
+      case CONFLICTING, UNDECIDED -> {
         return;
       }
     }
@@ -337,7 +412,13 @@ final class RecoveryGate {
         registration.getState(),
         getCreation(),
         getLogTail(),
-        storage.getPeerIndexes());
+        storage.getPeerIndexes(),
+        isProven());
+  }
+
+  /** No peer checks the lineage of an empty log, so it may be that of a replaced process. */
+  private boolean isProven() {
+    return recovered || (hasProof && directory.isComplete() && getLastEntry().index() > 0);
   }
 
   private LogPosition getLastEntry() {
@@ -368,10 +449,12 @@ final class RecoveryGate {
           groupId);
     } else {
       logger.warn(
-          "{} cannot vote until {} are running, reachable and configured with the members {}{}",
+          "{} cannot vote until more of {} are running, reachable and configured with the members {}. It needs all of them, or {} members with proven disks, {}{}",
           localId,
           recovery.getPendingPeerIds(),
           members.get(),
+          peerIds.size() / 2 + 1,
+          isProven() ? "which includes its own" : "and its own is not proven",
           unregisteredIds.isEmpty()
               ? ""
               : ". The processes of "

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Establishes that this process and its data are the latest ones of its replica id, and tracks
  * those of the peers. Confined to the event loop.
  *
- * <p>A process takes part in Raft only after every peer has stored its start id, and after it has
- * stored theirs. Data that lacks the id which the peers know is therefore an earlier copy, a
- * replaced directory, or another group's, and a process with an earlier id has been replaced.
- * {@link DiskEvidence} decides that.
+ * <p>A process takes part in Raft only after a quorum of peers has stored its start id, and after
+ * it has stored theirs. They pass it on to the other peers. Data that lacks the id which the peers
+ * know is therefore an earlier copy, a replaced directory, or another group's, and a process with
+ * an earlier id has been replaced. {@link DiskEvidence} decides that.
  */
 final class Registration {
   /** The progress of one process. */
@@ -30,7 +30,7 @@ final class Registration {
     VERIFIED,
     /** It has stored a new start id, and sends it to the peers. */
     ANNOUNCED,
-    /** Every peer has stored that id. */
+    /** A quorum has stored that id. */
     REGISTERED
   }
 
@@ -103,24 +103,43 @@ final class Registration {
     connectedIds.remove(peerId);
   }
 
-  /** Stores the start id that {@code peer} announces, unless a later one is known. */
-  void recordPeer(State peer) throws IOException {
+  /**
+   * Stores the start id that {@code peer} announces and those that it knows, unless later ones are
+   * known.
+   *
+   * @return the ids of the members whose stored start id has changed
+   */
+  List<String> recordPeer(State peer) throws IOException {
     UUID id = peer.getStartId();
     if (id == null) {
-      return;
+      return List.of();
     }
     connectedIds.put(peer.memberId, id);
-    if (phase != Phase.UNVERIFIED && !isCurrent(peer.memberId) && !isReplaced(peer.memberId, id)) {
-      directory.writeStartIds(directory.getStartIds().withPeerId(peer.memberId, id));
+    if (phase == Phase.UNVERIFIED || isReplaced(peer.memberId, id)) {
+      return List.of();
     }
+    StartIds ids = directory.getStartIds();
+    List<String> changedIds = new ArrayList<>();
+    for (var reported : peer.startIds.withPeerId(peer.memberId, id).peerIds().entrySet()) {
+      UUID storedId = ids.peerIds().get(reported.getKey());
+      if (!reported.getKey().equals(localId)
+          && (storedId == null || isBefore(storedId, reported.getValue()))) {
+        ids = ids.withPeerId(reported.getKey(), reported.getValue());
+        changedIds.add(reported.getKey());
+      }
+    }
+    if (!changedIds.isEmpty()) {
+      directory.writeStartIds(ids);
+    }
+    return changedIds;
   }
 
   void markVerified() {
     phase = Phase.VERIFIED;
   }
 
-  /** Announces a start id, or records that every peer has stored it. */
-  void advancePhase(List<State> peers) throws IOException {
+  /** Announces a start id, or records that the quorum {@code peers} has stored it. */
+  void advancePhase(List<State> peers, boolean hasEveryPeer) throws IOException {
     if (phase == Phase.REGISTERED) {
       return;
     }
@@ -128,7 +147,8 @@ final class Registration {
     UUID startId = local.getStartId();
     if (startId == null || peers.stream().anyMatch(peer -> peer.knowsSuccessorOf(local))) {
       announceStartId(
-          peers.stream().map(peer -> peer.findStartIdOf(local)).filter(Objects::nonNull).toList());
+          peers.stream().map(peer -> peer.findStartIdOf(local)).filter(Objects::nonNull).toList(),
+          hasEveryPeer);
     } else if (peers.stream().allMatch(peer -> startId.equals(peer.findStartIdOf(local)))) {
       phase = Phase.REGISTERED;
     }
@@ -146,15 +166,17 @@ final class Registration {
         .toList();
   }
 
-  /** Keeps {@code knownIds}, so that the peers still recognize the data after a crash. */
-  private void announceStartId(List<UUID> knownIds) throws IOException {
+  /** Keeps each id that a peer may know, so that it still recognizes the data after a crash. */
+  private void announceStartId(List<UUID> knownIds, boolean hasEveryPeer) throws IOException {
     StartIds stored = directory.getStartIds();
     long sequenceNumber =
         Stream.concat(knownIds.stream(), stored.localIds().stream())
             .mapToLong(id -> id.getMostSignificantBits() + 1)
             .reduce(System.currentTimeMillis(), Math::max);
     List<UUID> localIds = new ArrayList<>(stored.localIds());
-    localIds.retainAll(knownIds);
+    if (hasEveryPeer) {
+      localIds.retainAll(knownIds);
+    }
     localIds.add(new UUID(sequenceNumber, new SecureRandom().nextLong()));
     directory.writeStartIds(new StartIds(localIds, stored.peerIds()));
     phase = Phase.ANNOUNCED;

@@ -17,6 +17,7 @@ import java.util.List;
  * @param recoveryEpoch see {@link Recovery#getRecoveryEpoch}
  * @param members the ids and addresses of the group, as the replica is configured
  * @param logTail empty once the replica knows a start id of every peer
+ * @param proven whether the replica has caught up, or its sync record proves its data
  */
 record ReplicaStatus(
     int term,
@@ -29,7 +30,8 @@ record ReplicaStatus(
     Registration.State registration,
     Creation creation,
     LogTail logTail,
-    PeerIndexes peerIndexes) {
+    PeerIndexes peerIndexes,
+    boolean proven) {
   /** Whether the replica would create the group if no member had data. */
   enum Creation {
     REFUSED,
@@ -52,6 +54,7 @@ record ReplicaStatus(
     }
     logTail.encode(output);
     peerIndexes.encode(output);
+    output.writeBoolean(proven); // Replication version 4 neither sends nor reads this byte.
   }
 
   static ReplicaStatus decode(String senderId, ByteBuf input) {
@@ -69,7 +72,17 @@ record ReplicaStatus(
             StartIds.parseLines(readText(input))),
         Creation.valueOf(readText(input)),
         LogTail.decode(input),
-        PeerIndexes.decode(input));
+        PeerIndexes.decode(input),
+        input.isReadable() && input.readBoolean());
+  }
+
+  boolean isVerified() {
+    return registration.phase() != Registration.Phase.UNVERIFIED;
+  }
+
+  /** Returns whether the replica is known to have every committed entry that it acknowledged. */
+  boolean isWitness() {
+    return recovered || proven;
   }
 
   private static String readText(ByteBuf input) {

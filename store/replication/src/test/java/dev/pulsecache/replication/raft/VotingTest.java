@@ -167,7 +167,8 @@ class VotingTest {
                         settings.localId(), Registration.Phase.REGISTERED, startIds),
                     ReplicaStatus.Creation.REFUSED,
                     LogTail.EMPTY,
-                    PeerIndexes.EMPTY)));
+                    PeerIndexes.EMPTY,
+                    /* proven= */ true)));
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
         votes.get(response.getTerm()).complete(response.isGranted());
       } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request)) {
