@@ -1,6 +1,6 @@
 # The lease in the database expired while the pool was exhausted
 
-**Found by** repeating the PostgreSQL tests after CI had failed once in that module: 3 of 7 runs failed on a loaded machine.
+**Found by** repeating the PostgreSQL tests after CI had failed once in that module: 5 of 10 runs failed on a loaded machine, one for this cause.
 
 **Cause.** A renewal avoids the pool once the poll has waited 0.5 s for it. A renewal that began within that time queued at the pool and held
 the renewer's lock for the pool's own timeout, which is 30 s for HikariCP. The 5 s lease expired, and the instance cached nothing meanwhile. No answer was wrong.
@@ -10,4 +10,4 @@ server process every second.
 
 **Tests.** `StoreLeaseTest.renewsLeaseWhileThePoolIsExhausted`, unchanged, and `waitForAnExhaustedPoolEndsAndLeaksNoConnection`.
 
-`PinnedSettingsTest` had a race of its own: it compared two session hashes, and the tracker could attach the database between them. It now waits for that first.
+The other four were a race in `PinnedSettingsTest`: it compared two session hashes, and the tracker could attach the database between them. It now waits for that first.
