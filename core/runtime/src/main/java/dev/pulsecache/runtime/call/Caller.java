@@ -48,12 +48,14 @@ public final class Caller {
 
   final TransitMonitor transitMonitor = new TransitMonitor();
   final Set<Connection> connections = new LinkedHashSet<>();
+  private final ZoneHealth zoneHealth = new ZoneHealth(connections);
   final Set<Connection> storeConnections = new LinkedHashSet<>();
 
   /** The connections with something outstanding. A tick may append to it. */
   final List<Connection> activeConnections = new ArrayList<>();
 
   long retryCount;
+  long warmUpReadCount;
   volatile boolean isClosed;
   private volatile boolean isReuseRare;
 
@@ -148,6 +150,15 @@ public final class Caller {
     return transitMonitor;
   }
 
+  public ZoneHealth getZoneHealth() {
+    return zoneHealth;
+  }
+
+  /** Returns the number of copies of reads that were sent to warm other instances. */
+  public long getWarmUpReadCount() {
+    return warmUpReadCount;
+  }
+
   public Auditor getAuditor() {
     return auditor;
   }
@@ -172,6 +183,7 @@ public final class Caller {
     }
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
+    zoneHealth.tick(nowNs);
     for (int index = 0; index < activeConnections.size(); index++) {
       activeConnections.get(index).tick(nowNs);
     }

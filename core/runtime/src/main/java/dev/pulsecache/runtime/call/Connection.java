@@ -10,6 +10,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
+import dev.pulsecache.runtime.health.FailureDomain;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -46,6 +47,15 @@ final class Connection implements LinkListener {
 
   private static final String REMOVAL_REASON = "the peer is no longer a member";
 
+  private enum State {
+    SERVING,
+    /** The peer is draining or ejected, and its entries move to other links. */
+    MIGRATING,
+    /** The peer is no longer a member. The link closes when no write is outstanding. */
+    REMOVED,
+    REMOVED_WHILE_MIGRATING
+  }
+
   private record SentRequest(Exchange exchange, long sentNs) {}
 
   final Peer peer;
@@ -71,14 +81,11 @@ final class Connection implements LinkListener {
   /** When the link last proved timely, or got a request while it had none. */
   private long lastProgressNs;
 
-  private boolean isPingOutstanding;
-  private long pingSentNs;
-  private boolean isPingDelayed;
-  private boolean isPingOverdue;
-  private boolean isCheckingLeader;
+  private final PingTracker ping = new PingTracker();
+  private State state = State.SERVING;
 
-  private boolean isGoingAway;
-  private boolean isPeerRemoved;
+  /** Whether an overdue answer to the outstanding ping starts a search for the store's leader. */
+  private boolean isCheckingLeader;
 
   /** Until then, the link of a removed peer stays open to release its grants. */
   private long releaseDeadlineNs = Long.MIN_VALUE;
@@ -120,10 +127,9 @@ final class Connection implements LinkListener {
     isActive =
         link.isOpen()
             && (!requestsById.isEmpty()
-                || isPingOutstanding
+                || ping.isOutstanding()
                 || needsPings()
-                || isGoingAway
-                || isPeerRemoved);
+                || state != State.SERVING);
     return !isActive;
   }
 
@@ -137,14 +143,28 @@ final class Connection implements LinkListener {
   }
 
   boolean isHealthy() {
-    return !isPingOverdue && !protocolLink.isLate() && link.isOpen();
+    return !ping.isStalled() && !protocolLink.isLate() && link.isOpen();
   }
 
   /** Returns whether the peer has answered nothing for twice the stall timeout, as in a pause. */
   boolean isSilent() {
-    return isPingOutstanding
-        && caller.clock.getMonotonicNs() - Math.max(pingSentNs, lastResponseNs)
-            >= extendTimeout(2 * STALL_TIMEOUT_NS);
+    long nowNs = caller.clock.getMonotonicNs();
+    long timeoutNs = extendTimeout(2 * STALL_TIMEOUT_NS);
+    return ping.getAgeNs(nowNs) >= timeoutNs && lastResponseNs <= nowNs - timeoutNs;
+  }
+
+  boolean canPing() {
+    return state == State.SERVING && !ping.isOutstanding();
+  }
+
+  long getRoundTripNs(long nowNs) {
+    return ping.getRoundTripNs(nowNs);
+  }
+
+  /** Pings the peer, and keeps the link from being closed as idle. */
+  void measureRoundTrip() {
+    lastRequestNs = caller.clock.getMonotonicNs();
+    sendPing();
   }
 
   /** Pings a store leader whose failure nothing else would show. Its successor waits for us. */
@@ -152,19 +172,23 @@ final class Connection implements LinkListener {
     if (protocolLink.needsLeaderCheck(lastReadNs, nowNs)
         && nowNs - lastProgressNs >= extendTimeout(LEADER_CHECK_INTERVAL_NS)
         && requestsById.isEmpty()
-        && !isPingOverdue) {
+        && !ping.isStalled()) {
       isCheckingLeader = true;
       sendPing();
     }
   }
 
   boolean isGoingAway() {
-    return isGoingAway;
+    return state == State.MIGRATING || state == State.REMOVED_WHILE_MIGRATING;
+  }
+
+  private boolean isPeerRemoved() {
+    return state == State.REMOVED || state == State.REMOVED_WHILE_MIGRATING;
   }
 
   /** Returns whether the peer gets no calls, so that only pings can show its recovery. */
   private boolean needsPings() {
-    return isPingOverdue || peer.getSlowPeerDetector().isEjected();
+    return ping.isStalled() || peer.isImpaired();
   }
 
   int getPendingCount() {
@@ -202,7 +226,7 @@ final class Connection implements LinkListener {
             timeoutNs,
             exchange.traceContext,
             protocolLink.pollClockSample(nowNs)));
-    if (isPingDelayed) {
+    if (ping.isDelayed()) {
       reportCongestion(exchange);
     }
     return true;
@@ -238,6 +262,10 @@ final class Connection implements LinkListener {
     }
   }
 
+  boolean isProbing() {
+    return probeListener != null;
+  }
+
   private void completeProbe(Outcome outcome) {
     Consumer<Outcome> listener = probeListener;
     probeListener = null;
@@ -271,7 +299,7 @@ final class Connection implements LinkListener {
 
   /** Closing earlier would leave the outcome of a write unknown. Retried at every tick. */
   void closeAfterWrites() {
-    isPeerRemoved = true;
+    state = isGoingAway() ? State.REMOVED_WHILE_MIGRATING : State.REMOVED;
     activate();
     boolean isReleasing = caller.clock.getMonotonicNs() < releaseDeadlineNs && mayHoldGrants();
     if (!isReleasing
@@ -287,12 +315,11 @@ final class Connection implements LinkListener {
 
   /** Does nothing while a ping is outstanding. */
   void sendPing() {
-    if (isPingOutstanding) {
+    if (ping.isOutstanding()) {
       return;
     }
     activate();
-    isPingOutstanding = true;
-    pingSentNs = caller.clock.getMonotonicNs();
+    ping.recordPing(caller.clock.getMonotonicNs());
     link.send(new Frame.Ping());
   }
 
@@ -322,16 +349,16 @@ final class Connection implements LinkListener {
   }
 
   private void beginMigration() {
-    isGoingAway = true;
+    state = isPeerRemoved() ? State.REMOVED_WHILE_MIGRATING : State.MIGRATING;
     activate();
     protocolLink.migrateEntries();
   }
 
   private void closeIfDrained() {
-    if (isGoingAway && !protocolLink.acceptsEntries()) {
+    if (isGoingAway() && !protocolLink.acceptsEntries()) {
       peer.detachConnection(this);
     }
-    if (isGoingAway && requestsById.isEmpty() && !mayHoldGrants()) {
+    if (isGoingAway() && requestsById.isEmpty() && !mayHoldGrants()) {
       link.close("the peer is draining");
     }
   }
@@ -363,27 +390,31 @@ final class Connection implements LinkListener {
 
   private void handlePong() {
     long nowNs = caller.clock.getMonotonicNs();
-    recordTransit(nowNs - pingSentNs, nowNs);
+    long roundTripNs = ping.recordPong(nowNs, STALL_TIMEOUT_NS);
+    if (roundTripNs >= FailureDomain.MIN_OUTAGE_NS) {
+      peer.getKeyShare().beginWarmUp();
+    }
+    recordTransit(roundTripNs, nowNs);
     peer.recordResponse(this);
     lastProgressNs = nowNs;
     lastResponseNs = nowNs;
     isCheckingLeader = false;
-    isPingOutstanding = false;
-    isPingDelayed = false;
-    isPingOverdue &= nowNs - pingSentNs >= STALL_TIMEOUT_NS;
     if (!unsentWrites.isEmpty()) {
       sendUnsentWrites(nowNs);
     }
   }
 
   private void recordTransit(long transitNs, long nowNs) {
-    if (!isPingOverdue && transitNs < extendTimeout(STALL_TIMEOUT_NS)) {
+    if (!ping.isStalled() && transitNs < extendTimeout(STALL_TIMEOUT_NS)) {
       lastProgressNs = nowNs;
     }
-    transit.recordTransit(transitNs, nowNs);
     link.recordTransit(transitNs);
-    if (peer.getSlowPeerDetector().recordTransit(transitNs, nowNs)) {
+    if (peer.recordRoundTrip(transitNs, nowNs)) {
       beginMigration();
+    }
+    // A slow zone would otherwise lengthen every timeout, and look like congestion.
+    if (!peer.isImpaired()) {
+      transit.recordTransit(transitNs, nowNs);
     }
   }
 
@@ -403,6 +434,9 @@ final class Connection implements LinkListener {
     protocolLink.onClosed();
     caller.connections.remove(this);
     caller.storeConnections.remove(this);
+    if (state == State.SERVING && peer.isAttached(this)) {
+      peer.recordZoneDelay(caller.clock.getMonotonicNs());
+    }
     peer.detachConnection(this);
     completeProbe(peer.createLinkFailure(reason));
     redirectUnsentWrites(_ -> true, reason);
@@ -422,32 +456,32 @@ final class Connection implements LinkListener {
 
   void tick(long nowNs) {
     closeIfDrained();
-    if (isPeerRemoved) {
+    if (isPeerRemoved()) {
       closeAfterWrites();
     }
     if ((needsPings() || !requestsById.isEmpty())
         && nowNs - lastProgressNs >= extendTimeout(PING_DELAY_NS)) {
       sendPing();
     }
-    long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
-    isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
-    if (isPingOverdue && !unsentWrites.isEmpty()) {
+    if (ping.advance(nowNs, extendTimeout(PING_DELAY_NS), extendTimeout(STALL_TIMEOUT_NS))) {
+      peer.recordZoneDelay(nowNs);
+      listExchanges().forEach(this::reportCongestion);
+    }
+    boolean isStalled = ping.isStalled() || peer.isZoneImpaired();
+    if (isStalled && !unsentWrites.isEmpty()) {
       redirectUnsentWrites(write -> write.hasAlternative(peer), "the link is not established");
     }
-    if (isCheckingLeader && isPingOverdue) {
+    if (isCheckingLeader && ping.isStalled()) {
       isCheckingLeader = false;
       protocolLink.searchLeader();
     }
-    if (!isPingDelayed && pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
-      isPingDelayed = true;
-      listExchanges().forEach(this::reportCongestion);
-    }
+    long pingAgeNs = ping.getAgeNs(nowNs);
     if (pingAgeNs >= extendTimeout(PATH_CHECK_DELAY_NS)) {
       link.closeIfPathFailed();
     }
     if (pingAgeNs >= caller.manager.getSettings().getRetentionNs()) {
       link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");
-    } else if (isPingOverdue || protocolLink.isLate()) {
+    } else if (isStalled || protocolLink.isLate()) {
       listExchanges().forEach(exchange -> exchange.handleStall(this));
     }
   }

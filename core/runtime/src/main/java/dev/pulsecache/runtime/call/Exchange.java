@@ -113,6 +113,10 @@ final class Exchange implements Route.DeferredCall {
     Outcome outcome = source.protocolLink.install(key, routingHash, response);
     if (Failures.isAnswer(response.status())) {
       route.handleAnswer(source.peer);
+      Peer skippedOwner = route.getSkippedOwner();
+      if (skippedOwner != null && kind != RequestKind.WRITE) {
+        skippedOwner.copyRead(key, routingHash, caller.clock.getMonotonicNs() - attemptStartNs);
+      }
       complete(outcome);
     } else if (endAttempt(source, Failures.mayHaveEffect(response.status()))) {
       retryOrFail(computeRetryDelayNs(source.peer, response), outcome);

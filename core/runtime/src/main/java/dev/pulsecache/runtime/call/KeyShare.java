@@ -1,14 +1,18 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Outcome;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The share of its own keys that an instance gets from this caller. It starts at 0 for a new or
- * restarted instance, so that its cache and compiled code warm up under partial load. It falls
- * while the instance's host is much slower than others. All callers move keys in the same order, so
- * the instance that takes them becomes warm too. Event loop only. See journal/slow-hosts.md.
+ * The share of its own keys that an instance gets from this caller. It rises with time, and falls
+ * while the instance is much slower than others. All callers move keys in the same order, so the
+ * instance that takes them becomes warm too. Event loop only. See journal/slow-hosts.md.
+ *
+ * <p>A new, restarted or resumed instance <i>warms up</i> from a share of 0. It gets copies of the
+ * reads whose keys come next, one at a time, and a late copy lowers the share like a slow call. So
+ * it has answered in time before a client waits for it. See journal/harmless-return.md.
  */
 public final class KeyShare {
   /** The share rises by 1 in this time. */
@@ -23,6 +27,15 @@ public final class KeyShare {
   /** Enough calls remain to show when the host has recovered. */
   private static final double MIN_SLOW_SHARE = 0.1;
 
+  /** Below 0, so that a second of timely copies precedes the first call after a late one. */
+  private static final double MIN_WARM_UP_SHARE = -0.1;
+
+  /** The share of the keys that are copied, which bounds the extra work of the callees. */
+  private static final double COPIED_SHARE = 0.25;
+
+  /** A copy may take this much longer than its original, since it finds a cold cache. */
+  private static final long MAX_COPY_EXCESS_NS = 40_000_000;
+
   private static final long MAX_SAMPLE_DURATION_NS = 250_000_000;
 
   /** No process restarts this quickly, so a shorter outage was only that of a link. */
@@ -32,6 +45,11 @@ public final class KeyShare {
   private double share = MAX_SHARE;
   private long updatedNs;
   private @Nullable Long lostNs;
+  private boolean isWarmingUp;
+  private long lastOutageEndNs = Long.MIN_VALUE;
+
+  /** When the outstanding copy becomes late, or null. */
+  private @Nullable Long copyDeadlineNs;
 
   KeyShare(Clock clock) {
     this.clock = clock;
@@ -39,8 +57,21 @@ public final class KeyShare {
   }
 
   public void beginWarmUp() {
+    beginWarmUp(clock.getMonotonicNs());
+  }
+
+  private void beginWarmUp(long startNs) {
     share = 0;
-    updatedNs = clock.getMonotonicNs();
+    updatedNs = startNs;
+    isWarmingUp = true;
+  }
+
+  /** Takes the time at which the instance's zone last returned. */
+  void recordOutageEnd(long endNs) {
+    if (endNs > lastOutageEndNs) {
+      lastOutageEndNs = endNs;
+      beginWarmUp(Math.max(endNs, updatedNs));
+    }
   }
 
   void recordLinkLost() {
@@ -59,12 +90,36 @@ public final class KeyShare {
   /** Takes one call as a sample of the time since the previous one. */
   public void recordCall(boolean isSlow, long nowNs) {
     share = getShare(nowNs);
-    if (isSlow && share > MIN_SLOW_SHARE) {
+    isWarmingUp &= share < 1;
+    double minShare = isWarmingUp ? MIN_WARM_UP_SHARE : MIN_SLOW_SHARE;
+    if (isSlow && share > minShare) {
       double durationNs = (double) Math.min(nowNs - updatedNs, MAX_SAMPLE_DURATION_NS);
-      share =
-          Math.max(MIN_SLOW_SHARE, share - FALL_RATE_MULTIPLIER * durationNs / RISE_DURATION_NS);
+      share = Math.max(minShare, share - FALL_RATE_MULTIPLIER * durationNs / RISE_DURATION_NS);
     }
     updatedNs = nowNs;
+  }
+
+  /** Returns whether to copy a read that the instance did not get, and starts to time it. */
+  boolean tryStartCopy(long routingHash, long originalLatencyNs, long nowNs) {
+    if (!isWarmingUp || getRank(routingHash) >= Math.max(0, getShare(nowNs)) + COPIED_SHARE) {
+      return false;
+    }
+    copyDeadlineNs = nowNs + originalLatencyNs + MAX_COPY_EXCESS_NS;
+    return true;
+  }
+
+  /** The first answer of a new JVM can take seconds, in which the share must not rise. */
+  void checkOutstandingCopy(long nowNs) {
+    if (copyDeadlineNs != null && nowNs > copyDeadlineNs) {
+      recordCall(/* isSlow= */ true, nowNs);
+    }
+  }
+
+  void finishCopy(Outcome outcome) {
+    long nowNs = clock.getMonotonicNs();
+    boolean isLate = copyDeadlineNs != null && nowNs > copyDeadlineNs;
+    copyDeadlineNs = null;
+    recordCall(isLate || !Failures.isAnswer(outcome.status()), nowNs);
   }
 
   private double getShare(long nowNs) {
@@ -73,8 +128,11 @@ public final class KeyShare {
 
   /** Returns whether the instance should take a call with this routing hash. */
   public boolean containsKey(long routingHash) {
-    return share >= 1
-        || (double) (HashCommon.murmurHash3(~routingHash) >>> 11) * 0x1p-53
-            < getShare(clock.getMonotonicNs());
+    return share >= 1 || getRank(routingHash) < getShare(clock.getMonotonicNs());
+  }
+
+  /** Returns the least share that contains a key. */
+  private static double getRank(long routingHash) {
+    return (double) (HashCommon.murmurHash3(~routingHash) >>> 11) * 0x1p-53;
   }
 }

@@ -5,12 +5,20 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.health.FailureDomain;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process that this instance may call. Its link is opened on demand. Event loop only. */
 public final class Peer {
   static final long PROBE_INTERVAL_NS = 200_000_000;
+
+  private static final long COPY_TIMEOUT_NS = 5_000_000_000L;
+
+  /** In an impaired zone, so many slow round trips show that a peer is slow and was not paused. */
+  private static final int ZONE_EJECTION_ROUND_TRIP_COUNT = 2;
 
   /** For a store replica, a read that only the leader of its shard answers. */
   final @Nullable CallKey leaderRead;
@@ -19,10 +27,20 @@ public final class Peer {
   private final Address address;
   private final @Nullable String id;
   private final KeyShare keyShare;
-  private final SlowPeerDetector slowPeerDetector = new SlowPeerDetector();
+
+  /** While it is impaired, the peer is <i>ejected</i> (R21). */
+  private final FailureDomain domain =
+      new FailureDomain(FailureDomain.Kind.INSTANCE, this::pingIfHealthy);
+
   private final DependencyMonitor dependencyMonitor;
   private @Nullable Connection connection;
   private @Nullable String zone;
+
+  /** Null until it is first needed. */
+  private ZoneHealth.@Nullable Zone zoneHealth;
+
+  /** The instances of the peer's service. A store replica has none, and is never ejected. */
+  private List<Peer> servicePeers = List.of();
 
   /** Whether the last link was lost, and no later one has carried a response. */
   private boolean isDown;
@@ -61,7 +79,62 @@ public final class Peer {
   }
 
   public void setZone(@Nullable String zone) {
-    this.zone = zone;
+    if (!Objects.equals(zone, this.zone)) {
+      this.zone = zone;
+      zoneHealth = null;
+    }
+  }
+
+  /** Declares that {@code peers} are the instances of one service, and can replace each other. */
+  public static void groupInstances(List<Peer> peers) {
+    List<FailureDomain> domains = peers.stream().map(peer -> peer.domain).toList();
+    for (Peer peer : peers) {
+      peer.servicePeers = peers;
+      peer.domain.setSiblings(domains);
+    }
+  }
+
+  private ZoneHealth.@Nullable Zone findZoneHealth() {
+    if (zoneHealth == null && zone != null) {
+      zoneHealth = caller.getZoneHealth().getZone(zone);
+    }
+    return zoneHealth;
+  }
+
+  boolean isZoneImpaired() {
+    ZoneHealth.Zone health = findZoneHealth();
+    return health != null && health.domain.isImpaired();
+  }
+
+  /** Returns whether the peer or its zone is much slower than others, or silent. */
+  boolean isImpaired() {
+    return domain.isImpaired() || isZoneImpaired();
+  }
+
+  /** Takes the transit time of a call or a ping. Returns whether it ejects the peer. */
+  boolean recordRoundTrip(long roundTripNs, long nowNs) {
+    ZoneHealth.Zone health = findZoneHealth();
+    if (health != null) {
+      health.domain.recordRoundTrip(this, roundTripNs, nowNs);
+    }
+    domain.recordRoundTrip(this, roundTripNs, nowNs);
+    if (domain.isImpaired() || roundTripNs < FailureDomain.SLOW_ROUND_TRIP_NS) {
+      return false;
+    } else if (isZoneImpaired()
+        && domain.getSlowObservationCount() >= ZONE_EJECTION_ROUND_TRIP_COUNT
+        && !servicePeers.stream().allMatch(Peer::isImpaired)) {
+      domain.impair();
+      return true;
+    }
+    return domain.tryImpair(nowNs);
+  }
+
+  /** Records a delayed ping or a lost link, which the peer's zone may have caused. */
+  void recordZoneDelay(long nowNs) {
+    ZoneHealth.Zone health = findZoneHealth();
+    if (health != null) {
+      health.domain.recordDelay(this, nowNs, nowNs);
+    }
   }
 
   /** Returns the budget that all peers of this process share. */
@@ -73,17 +146,13 @@ public final class Peer {
     return keyShare;
   }
 
-  public SlowPeerDetector getSlowPeerDetector() {
-    return slowPeerDetector;
-  }
-
   public DependencyMonitor getDependencyMonitor() {
     return dependencyMonitor;
   }
 
   /** Returns whether this caller is moving the peer's entries to other instances (R16). */
   public boolean isMigrationSource() {
-    return slowPeerDetector.isEjected() || (connection != null && connection.isGoingAway());
+    return domain.isImpaired() || (connection != null && connection.isGoingAway());
   }
 
   public @Nullable String getId() {
@@ -91,7 +160,7 @@ public final class Peer {
   }
 
   /**
-   * Returns false if the peer is unreachable, drained, ejected, stalled or late. Asking about an
+   * Returns false if the peer is unreachable, drained, impaired, stalled or late. Asking about an
    * unreachable peer also probes it in the background, so no call has to risk it.
    */
   public boolean checkHealth() {
@@ -101,20 +170,60 @@ public final class Peer {
       }
       applicationRetryNs = null;
     }
-    if (!isDown && !slowPeerDetector.isEjected()) {
+    ZoneHealth.Zone health = findZoneHealth();
+    if (!isDown && !isImpaired()) {
+      if (health != null) {
+        keyShare.recordOutageEnd(health.domain.getOutageEndNs());
+      }
       return connection == null || connection.isHealthy();
     }
+    long nowNs = caller.clock.getMonotonicNs();
     if (connection == null
-        && caller.clock.getMonotonicNs() >= nextProbeNs
+        && nowNs >= nextProbeNs
+        && (health == null || health.tryAcquireProbe(nowNs))
         && getRetryBudget().tryAcquireProbe()) {
       getConnection().sendPing();
     }
     return false;
   }
 
-  /** Returns whether the peer answers nothing, unlike one that is merely overloaded. */
+  /** Returns whether the peer or its zone has failed, unlike one that is merely overloaded. */
   public boolean isSilent() {
-    return connection != null && connection.isSilent();
+    return isZoneImpaired() || (connection != null && connection.isSilent());
+  }
+
+  /** Pings the peer, unless a ping is outstanding or its link has just failed. */
+  public void measureRoundTrip() {
+    if (connection != null || !isDown || caller.clock.getMonotonicNs() >= nextProbeNs) {
+      getConnection().measureRoundTrip();
+    }
+  }
+
+  /**
+   * Returns the round trip of the last ping or the age of the outstanding one, whichever is
+   * greater. It is {@link Long#MAX_VALUE} while the peer is down, and 0 before the first ping.
+   */
+  public long getRoundTripNs(long nowNs) {
+    return isDown ? Long.MAX_VALUE : connection == null ? 0 : connection.getRoundTripNs(nowNs);
+  }
+
+  /**
+   * May send a copy of a read that the peer would have got but for its {@link KeyShare}. No client
+   * waits for the answer, which warms the peer and shows whether it can take more keys.
+   *
+   * @param originalLatencyNs how long another instance took for that read
+   */
+  void copyRead(CallKey read, long routingHash, long originalLatencyNs) {
+    long nowNs = caller.clock.getMonotonicNs();
+    keyShare.checkOutstandingCopy(nowNs);
+    if (checkHealth()
+        && !isMigrationSource()
+        && (connection == null || !connection.isProbing())
+        && keyShare.tryStartCopy(routingHash, originalLatencyNs, nowNs)) {
+      caller.warmUpReadCount++;
+      getConnection()
+          .sendProbe(read, RequestKind.READ_UNSAVED, COPY_TIMEOUT_NS, keyShare::finishCopy);
+    }
   }
 
   /** Makes the peer unhealthy for one probe interval. Its link and its responses stay. */
@@ -167,7 +276,7 @@ public final class Peer {
     getConnection().sendProbe(call, kind, timeoutNs, listener);
   }
 
-  void measureTransit() {
+  private void pingIfHealthy() {
     if (checkHealth()) {
       getConnection().sendPing();
     }
@@ -185,10 +294,14 @@ public final class Peer {
   }
 
   void recordResponse(Connection source) {
-    if (isDown && source.equals(connection) && !slowPeerDetector.isEjected()) {
+    if (isDown && source.equals(connection) && !domain.isImpaired()) {
       isDown = false;
       keyShare.recordLinkRestored();
     }
+  }
+
+  boolean isAttached(Connection source) {
+    return source.equals(connection);
   }
 
   /** Drops a connection that was closed for being idle. The peer stays healthy. */

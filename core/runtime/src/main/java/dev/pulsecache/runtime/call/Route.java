@@ -70,6 +70,11 @@ public interface Route {
     return key;
   }
 
+  /** Returns the peer that would have got this read but for its {@link KeyShare}, or null. */
+  default @Nullable Peer getSkippedOwner() {
+    return null;
+  }
+
   /** Called when {@code peer} has answered the call. */
   default void handleAnswer(Peer peer) {}
 

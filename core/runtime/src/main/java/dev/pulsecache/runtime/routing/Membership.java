@@ -66,6 +66,16 @@ public final class Membership implements AutoCloseable {
     return router;
   }
 
+  /** Returns the instances of {@code service}, or null until they are known. Event loop only. */
+  public @Nullable List<Peer> findInstances(String service) {
+    ServiceRouter router = routers.get(service);
+    if (router == null) {
+      var _ = getRouter(service);
+      return null;
+    }
+    return router.findMembers();
+  }
+
   /** Returns the {@link RoutingHash} of a call in this cluster. */
   public long hashRequest(@Nullable Object routingKey, byte[] request) {
     return RoutingHash.hashRequest(routingKey, request, config.store().initialShardCount());

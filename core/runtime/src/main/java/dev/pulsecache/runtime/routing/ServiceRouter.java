@@ -103,7 +103,12 @@ final class ServiceRouter implements Router {
     subsetSize = newSubsetSize;
     location = newLocation;
     members = newMembers;
-    members.forEach(member -> member.getSlowPeerDetector().setServicePeers(newMembers));
+    Peer.groupInstances(newMembers);
+  }
+
+  /** Returns null until the first lookup has finished. */
+  @Nullable List<Peer> findMembers() {
+    return hasFinishedLookup ? members : null;
   }
 
   private static List<@Nullable String> listZones(List<Peer> peers) {
@@ -161,6 +166,8 @@ final class ServiceRouter implements Router {
     /** The owner of a read's key, if the next attempt avoids it for being cut off. */
     private @Nullable Peer cutOffOwner;
 
+    private @Nullable Peer skippedOwner;
+
     /** Runs at an answer. Null until an instance has failed to reach a dependency. */
     private @Nullable Runnable answerListener;
 
@@ -216,6 +223,7 @@ final class ServiceRouter implements Router {
         cutOffOwner = isWrite || next == KeyRing.NO_INSTANCE ? null : peer;
       } else if (!peer.getKeyShare().containsKey(routingHash) || selector.isAboveBound(index)) {
         next = selector.findInstance(routingHash, this::hasSpareCapacity);
+        skippedOwner = next == KeyRing.NO_INSTANCE ? null : peer;
       } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
         int secondIndex = findBestInstance(peer, true);
         if (secondIndex != KeyRing.NO_INSTANCE
@@ -303,6 +311,11 @@ final class ServiceRouter implements Router {
         cutOffOwner = null;
       }
       return key;
+    }
+
+    @Override
+    public @Nullable Peer getSkippedOwner() {
+      return skippedOwner;
     }
 
     @Override

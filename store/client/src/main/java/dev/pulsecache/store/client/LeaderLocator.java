@@ -207,6 +207,7 @@ final class LeaderLocator {
       return replica;
     }
     var peer = new Peer(caller, config.linkAddress(), config.id(), leaderRead);
+    peer.setZone(config.zone());
     return new ReplicaProber(caller, peer, leaderRead, this::handleProbeOutcome);
   }
 
