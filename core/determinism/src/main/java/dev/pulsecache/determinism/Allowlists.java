@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.pulsecache.determinism.allowlist.Allowlist;
 import dev.pulsecache.determinism.allowlist.ClassHierarchy;
 import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.ReadOnlyCode;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Date;
@@ -55,7 +56,10 @@ final class Allowlists {
   /** Returns whether a library may create and inspect instances of {@code type}, a library's. */
   static boolean permitsType(Profile profile, Class<?> type) {
     boolean isJdkClass = ApplicationCode.isJdkClass(type);
-    if (type.isPrimitive()
+    if (type == Class.class
+        || (JacksonTypes.isJacksonClass(type) && type.getSimpleName().equals("JavaType"))) {
+      return false; // JSON would select a class by its name.
+    } else if (type.isPrimitive()
         || type == Void.class
         || JacksonTypes.isJacksonClass(type)
         || (isJdkClass && (type.isInterface() || type.isEnum()))) {
@@ -83,6 +87,11 @@ final class Allowlists {
                     || JacksonTypes.listAnnotations(type).findAny().isPresent()
                     || Stream.of(type.getDeclaredMethods())
                         .anyMatch(method -> method.getName().equals("toString")));
+  }
+
+  static ReadOnlyCode createReadOnlyCode(Class<?> applicationClass) {
+    ClassLoader loader = applicationClass.getClassLoader();
+    return new ReadOnlyCode(loader, type -> isApplicationClass(type, loader));
   }
 
   private static boolean isApplicationClass(String className, ClassLoader loader) {

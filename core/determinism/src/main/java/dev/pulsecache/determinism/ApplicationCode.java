@@ -126,12 +126,20 @@ public final class ApplicationCode {
     return lambdaIndex < 0 ? type.getName() : type.getName().substring(0, lambdaIndex);
   }
 
-  /** Runs for every class that loads, so it uses no lambda, which would load more. */
-  static boolean isSelected(String className, @Nullable ProtectionDomain domain) {
+  /** Returns whether a framework has generated the class, as for a proxy. */
+  public static boolean isGenerated(String className) {
     for (String marker : GENERATED_CLASS_MARKERS) {
       if (className.contains(marker)) {
-        return false;
+        return true;
       }
+    }
+    return false;
+  }
+
+  /** Runs for every class that loads, so it uses no lambda, which would load more. */
+  public static boolean isSelected(String className, @Nullable ProtectionDomain domain) {
+    if (isGenerated(className)) {
+      return false;
     }
     for (Selection selection : selections) {
       if (selection.matches(className, domain)) {

@@ -48,6 +48,7 @@ final class BoundTypes {
             types.visitType(type.isEnum() ? type : type.getSuperclass());
           } else if (ApplicationCode.contains(type) && !type.isHidden()) {
             types.visitInheritance(type);
+            types.visitAnnotations(type);
           }
           return types;
         }
@@ -61,6 +62,9 @@ final class BoundTypes {
 
   /** The application's enums with checked fields. Their constants are shared objects. */
   final List<Class<?>> enumClasses = new ArrayList<>();
+
+  /** The settings in Jackson's annotations that need a declaration. */
+  final Set<String> unlistedSettings = new LinkedHashSet<>();
 
   private final Set<Type> visitedTypes = new HashSet<>();
 
@@ -77,7 +81,10 @@ final class BoundTypes {
   }
 
   boolean isEmpty() {
-    return unlistedClasses.isEmpty() && inheritedGetters.isEmpty() && enumClasses.isEmpty();
+    return unlistedClasses.isEmpty()
+        && inheritedGetters.isEmpty()
+        && enumClasses.isEmpty()
+        && unlistedSettings.isEmpty();
   }
 
   private void visitType(@Nullable Type type) {
@@ -119,9 +126,17 @@ final class BoundTypes {
       if (!type.isEnum()) {
         visitProperties(type);
       }
-      JacksonTypes.listAnnotations(type).forEach(this::visitAnnotationValue);
     } catch (LinkageError | TypeNotPresentException _) {
       unlistedClasses.add(type);
+    }
+    visitAnnotations(type);
+  }
+
+  private void visitAnnotations(Class<?> type) {
+    try {
+      JacksonTypes.listAnnotations(type).forEach(this::visitAnnotationValue);
+    } catch (LinkageError | TypeNotPresentException _) {
+      // Jackson could not inspect the class either.
     }
   }
 
@@ -199,11 +214,27 @@ final class BoundTypes {
   /** An annotation may name subtypes, builders and serializers. */
   private void visitAnnotationValue(@Nullable Object value) {
     switch (value) {
+      case Class<?> type when type.getName().matches(".*\\$(UUID|StringId)Generator") ->
+          unlistedSettings.add(type.getName() + ".*");
       case Class<?> type -> visitType(type);
+      case Enum<?> id when id.getDeclaringClass().getName().endsWith("JsonTypeInfo$Id") -> {
+        if (!id.name().matches("NONE|NAME|SIMPLE_NAME|DEDUCTION|CUSTOM")) {
+          unlistedSettings.add(JacksonTypes.CLASS_ID_MEMBER);
+        }
+      }
       case Object[] elements -> Stream.of(elements).forEach(this::visitAnnotationValue);
       case Annotation annotation -> {
         for (Method element : annotation.annotationType().getDeclaredMethods()) {
-          visitAnnotationValue(TypeTokens.callAccessor(element, annotation));
+          Object elementValue = TypeTokens.callAccessor(element, annotation);
+          // Jackson keeps a filter, so no run owns its state.
+          if (element.getName().endsWith("Filter")
+              && elementValue instanceof Class<?> filter
+              && JacksonTypes.listSupertypes(filter)
+                  .filter(ApplicationCode::contains)
+                  .anyMatch(FieldAccess::hasCheckedField)) {
+            unlistedSettings.add(filter.getName() + ".*");
+          }
+          visitAnnotationValue(elementValue);
         }
       }
       case null, default -> {}

@@ -78,6 +78,8 @@ public final class CheckedRun {
   /** Set while the run's own code, and not Jackson, constructs an extension of Jackson. */
   volatile @Nullable Class<?> createdExtensionClass;
 
+  private volatile boolean hasLogStatement;
+  private volatile @Nullable String mutatingOverride;
   private volatile boolean hasMapper;
   private volatile @Nullable Class<?> sharedMutableClass;
   volatile boolean recordsAllAllocations;
@@ -151,6 +153,7 @@ public final class CheckedRun {
   /** Lets the run read the fields of an object whose content is a part of its cache key. */
   public void addGivenObject(Object object) {
     addObject(object, Origin.GIVEN);
+    recordLoggableObject(object.getClass());
   }
 
   void addAllocatedObject(Object object) {
@@ -252,6 +255,48 @@ public final class CheckedRun {
             .formatted(type.getTypeName());
     return new CodePolicy.Defect(
         type, new Violation(Violation.Kind.SHARED_STATE, type.getTypeName(), message, type));
+  }
+
+  /**
+   * Checks the configuration of a mapper that a framework calls in this run.
+   *
+   * @param context Jackson's context of one serialization or deserialization
+   */
+  public void checkMapperContext(Object context) {
+    try (var _ = suspend()) {
+      for (Object root : MapperConfiguration.listRoots(context)) {
+        CodePolicy.Defect defect = policy.inspectMapperRoot(root).defect();
+        if (defect != null) {
+          reportViolation(CodePolicy.describeCapture("a module of Jackson", defect));
+        }
+      }
+    }
+  }
+
+  /** Records a log statement, whose level decides whether its arguments' methods run. */
+  void recordLogStatement() {
+    hasLogStatement = true;
+    checkLogging();
+  }
+
+  /** Records that the run has an object of {@code type}, which it may pass to a logger. */
+  void recordLoggableObject(Class<?> type) {
+    String member = LogStatements.findMutatingOverride(type);
+    if (member != null && !policy.trustsMember(member)) {
+      mutatingOverride = member;
+      checkLogging();
+    }
+  }
+
+  private void checkLogging() {
+    String member = mutatingOverride;
+    if (hasLogStatement && member != null) {
+      String message =
+          ("It logs, so a level may decide whether %s runs, which is not known to leave all objects"
+                  + " unchanged. %s")
+              .formatted(member, policy.profile.describeDeclaration(member));
+      reportViolation(new Violation(Violation.Kind.UNLISTED_CALL, member, message));
+    }
   }
 
   /** Checks the types that the code at {@code location} can pass to a library. */

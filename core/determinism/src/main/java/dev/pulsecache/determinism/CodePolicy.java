@@ -39,6 +39,7 @@ public final class CodePolicy {
 
   private final Map<Object, Inspection> permittedValues = createWeakIdentityMap();
   private final Map<Object, Inspection> permittedConstants = createWeakIdentityMap();
+  private final Map<Object, Inspection> mapperRoots = createWeakIdentityMap();
 
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
     this.profile = profile;
@@ -125,6 +126,18 @@ public final class CodePolicy {
   /** Checks {@code value}, which outlives a run, or is an instance of {@link BoundTypes}. */
   Inspection inspectValue(Object value, Predicate<Object> isTracked) {
     return inspectValue(value, isTracked, /* isDeclared= */ false);
+  }
+
+  /** Checks a result of {@link MapperConfiguration#listRoots}. */
+  Inspection inspectMapperRoot(Object root) {
+    Inspection inspection = mapperRoots.get(root);
+    if (inspection == null) {
+      inspection =
+          new ValueInspector(this, _ -> false, /* isDeclared= */ false)
+              .inspectValue(new MapperConfiguration(root));
+      mapperRoots.put(root, inspection);
+    }
+    return inspection;
   }
 
   /** If {@code isDeclared}, it checks only the parts of a container, a record or a lambda. */

@@ -199,7 +199,7 @@ final class FieldAccess {
       return false;
     }
     Object value = readValue(field, null);
-    return value != null && CodePolicy.isAlwaysPermitted(value);
+    return value != null && !Clients.isUntyped(field, value) && CodePolicy.isAlwaysPermitted(value);
   }
 
   private static boolean isFinal(Field field) {
@@ -272,6 +272,13 @@ final class FieldAccess {
     Object value = field.getType().isPrimitive() ? null : readValue(field, owner);
     if (value == null || value == verdict.value) {
       return null;
+    }
+    Violation untypedClient =
+        !verdict.isDeclared && Clients.isUntyped(field, value)
+            ? Clients.findViolation(policy, "The field " + name, value.getClass())
+            : null;
+    if (untypedClient != null) {
+      return untypedClient;
     }
     CodePolicy.Defect defect = run.checkValue(value, verdict.isDeclared);
     if (defect == null) {

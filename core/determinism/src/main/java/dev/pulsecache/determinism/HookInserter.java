@@ -9,7 +9,9 @@ import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.pulsecache.determinism.Conversions.Conversion;
 import dev.pulsecache.determinism.allowlist.LogGuards;
+import dev.pulsecache.determinism.allowlist.ReadOnlyCode;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
@@ -30,14 +32,18 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Inserts the {@link Hooks} into one method. It adds no branch, so the method keeps its stack map
@@ -52,8 +58,14 @@ final class HookInserter implements CodeTransform {
   private static final DynamicCallSiteDesc INHERITANCE_HOOK =
       DynamicCallSiteDesc.of(
           ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkInheritance", CD_CallSite), MTD_void);
+  private static final DynamicCallSiteDesc LOG_ARGUMENT_HOOK =
+      DynamicCallSiteDesc.of(
+          ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkLogArgument", CD_CallSite), MTD_void);
   private static final DirectMethodHandleDesc LINK_TYPE =
       ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkType", CD_CallSite, CD_Class, CD_String);
+  private static final DirectMethodHandleDesc LINK_CONVERSION =
+      ConstantDescs.ofCallsiteBootstrap(
+          HOOKS, "linkConversion", CD_CallSite, CD_String, CD_String, CD_String);
   private static final DynamicCallSiteDesc CAPTURE_HOOK =
       DynamicCallSiteDesc.of(
           ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkCapture", CD_CallSite), OBJECT_CONSUMER);
@@ -74,11 +86,17 @@ final class HookInserter implements CodeTransform {
   private static final Pattern INCREMENT_METHOD =
       Pattern.compile("(in|de)crement(AndGet)?|getAnd(In|De)crement");
 
+  /** Each takes a pattern, and at most one further object. */
+  private static final Pattern PATTERN_METHOD =
+      Pattern.compile(
+          "java/text/(Decimal|Message)Format\\.(<init>|apply\\w*Pattern|format)\\(Ljava/lang/String;");
+
   private final ClassModel model;
   private final MethodModel method;
   private final CodeModel body;
   private final List<Instruction> instructions;
-  private final BitSet logGuardIndexes;
+  private final Map<Integer, List<MemberRefEntry>> conditionalCalls;
+  private final Map<Integer, Set<Conversion>> conversions;
   private final int captureCount;
   private int index = -1;
 
@@ -91,12 +109,9 @@ final class HookInserter implements CodeTransform {
     this.model = model;
     this.method = method;
     this.body = body;
-    this.logGuardIndexes = LogGuards.findGuardIndexes(body);
-    this.instructions =
-        body.elementStream()
-            .filter(Instruction.class::isInstance)
-            .map(Instruction.class::cast)
-            .toList();
+    this.conversions = Conversions.findConversions(method, body);
+    this.conditionalCalls = LogGuards.findConditionalCalls(body);
+    this.instructions = ReadOnlyCode.listInstructions(body);
   }
 
   static boolean isGenerated(String memberName) {
@@ -138,6 +153,18 @@ final class HookInserter implements CodeTransform {
       code.with(element);
       return;
     }
+    if (element instanceof Instruction) {
+      for (Conversion conversion : conversions.getOrDefault(index, Set.of())) {
+        code.invokedynamic(
+            DynamicCallSiteDesc.of(
+                LINK_CONVERSION,
+                "check",
+                MTD_void,
+                conversion.source().descriptorString(),
+                conversion.target().descriptorString(),
+                method.methodName().stringValue()));
+      }
+    }
     switch (element) {
       case NewObjectInstruction _ -> {
         uninitializedCount++;
@@ -167,20 +194,35 @@ final class HookInserter implements CodeTransform {
   }
 
   private void instrumentCall(CodeBuilder code, InvokeInstruction call) {
-    if (!isDiscardedIncrement(index) && !logGuardIndexes.get(index)) {
+    List<MemberRefEntry> calls = conditionalCalls.get(index);
+    if (calls != null) {
+      String lines =
+          calls.stream()
+              .map(
+                  target ->
+                      "%s %s %s"
+                          .formatted(target.owner().asInternalName(), target.name(), target.type()))
+              .collect(Collectors.joining("\n"));
+      code.invokedynamic(describeHook("linkLogCall", MTD_void, call.method(), lines));
+    } else if (PATTERN_METHOD
+        .matcher(call.owner().asInternalName() + "." + call.name() + call.type())
+        .lookingAt()) {
+      (call.typeSymbol().parameterCount() == 1 ? code.dup() : code.dup2().pop())
+          .invokedynamic(describeHook("linkPatternCall", OBJECT_CONSUMER, call.method()));
+    } else if (!isDiscardedIncrement(index)) {
       boolean isCreation = uninitializedCount > 0 && call.name().equalsString(INIT_NAME);
       insertCallHook(code, call.method(), isCreation ? "linkCreation" : "linkCall");
     }
     code.with(call);
+    if (LogGuards.logsObject(call)) {
+      code.invokedynamic(LOG_ARGUMENT_HOOK);
+    }
     if (call.name().equalsString(INIT_NAME)) {
       if (uninitializedCount > 0) {
         uninitializedCount--;
       } else if (method.methodName().equalsString(INIT_NAME)) {
         // In the constructor, because libraries create objects by reflection.
-        if (!model.interfaces().isEmpty()
-            || model.findAttribute(Attributes.signature()).isPresent()) {
-          code.invokedynamic(INHERITANCE_HOOK);
-        }
+        code.invokedynamic(INHERITANCE_HOOK);
         code.aload(0).invokedynamic(ALLOCATION_HOOK);
       }
     }
@@ -263,18 +305,27 @@ final class HookInserter implements CodeTransform {
   }
 
   private DynamicCallSiteDesc describeHook(
-      String bootstrapName, MethodTypeDesc type, MemberRefEntry member) {
-    DirectMethodHandleDesc bootstrap =
-        ConstantDescs.ofCallsiteBootstrap(
-            HOOKS, bootstrapName, CD_CallSite, CD_Class, CD_String, CD_String, CD_String);
+      String bootstrapName,
+      MethodTypeDesc type,
+      MemberRefEntry member,
+      String... furtherArguments) {
+    List<ConstantDesc> arguments =
+        new ArrayList<>(
+            List.of(
+                member.owner().asSymbol(),
+                member.name().stringValue(),
+                member.type().stringValue(),
+                method.methodName().stringValue()));
+    arguments.addAll(List.of(furtherArguments));
+    ClassDesc[] argumentTypes =
+        arguments.stream()
+            .map(argument -> argument instanceof String ? CD_String : CD_Class)
+            .toArray(ClassDesc[]::new);
     return DynamicCallSiteDesc.of(
-        bootstrap,
+        ConstantDescs.ofCallsiteBootstrap(HOOKS, bootstrapName, CD_CallSite, argumentTypes),
         "check",
         type,
-        member.owner().asSymbol(),
-        member.name().stringValue(),
-        member.type().stringValue(),
-        method.methodName().stringValue());
+        arguments.toArray(ConstantDesc[]::new));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Hooks {
   private static final MethodHandle RUN = findMethod(Runnable.class, "run");
   private static final MethodHandle ACCEPT = findMethod(Consumer.class, "accept", Object.class);
+
+  private static final Pattern CURRENCY_PATTERN = Pattern.compile("(?i)¤|,[\\s']*currency");
 
   private Hooks() {}
 
@@ -47,6 +50,53 @@ public final class Hooks {
     return use.isAlwaysPermitted()
         ? linkEmpty(type)
         : new ConstantCallSite(RUN.bindTo((Runnable) use::checkCurrentRun));
+  }
+
+  /**
+   * Links the hook before a call of a logger. If that is a guard or takes a lambda, {@code calls}
+   * lists the methods that run only at some levels, and the call is permitted if they are
+   * read-only.
+   */
+  public static CallSite linkLogCall(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod,
+      String calls) {
+    return LogStatements.areReadOnly(caller.lookupClass(), calls)
+        ? linkRunHook(CheckedRun::recordLogStatement)
+        : linkCall(caller, hookName, type, owner, name, descriptor, callerMethod);
+  }
+
+  /** Links the hook that follows each call of a logger with an object. */
+  public static CallSite linkLogArgument(Lookup caller, String hookName, MethodType type) {
+    return linkRunHook(CheckedRun::recordLogStatement);
+  }
+
+  /**
+   * Links the hook before a call that takes a number format's pattern, which the hook takes too.
+   * The JDK selects a country's currency by the date, so only a pattern without one is permitted.
+   */
+  public static CallSite linkPatternCall(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
+    var use =
+        new MemberUse(new Location(caller.lookupClass(), callerMethod), owner, name, descriptor);
+    return linkConsumer(
+        type,
+        pattern -> {
+          if (pattern instanceof String text && CURRENCY_PATTERN.matcher(text).find()) {
+            use.checkCurrentRun();
+          }
+        });
   }
 
   /** Links the hook before the constructor call of a {@code new} expression. */
@@ -96,10 +146,53 @@ public final class Hooks {
     return linkTypeCheck(type, location, BoundTypes.findForType(namedType));
   }
 
+  /**
+   * Links the hook before a value is used as another type. The types are descriptors, because the
+   * caller may lack access to them.
+   */
+  public static CallSite linkConversion(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      String source,
+      String target,
+      String callerMethod) {
+    MethodType conversion;
+    try {
+      conversion =
+          MethodType.fromMethodDescriptorString(
+              "(" + source + ")" + target, caller.lookupClass().getClassLoader());
+    } catch (TypeNotPresentException | LinkageError _) {
+      return linkEmpty(type); // The value is null.
+    }
+    Class<?> sourceClass = conversion.parameterType(0);
+    if (!Clients.isClient(sourceClass) || Clients.isClient(conversion.returnType())) {
+      return linkEmpty(type);
+    }
+    var location = new Location(caller.lookupClass(), callerMethod);
+    return linkRunHook(
+        run -> {
+          Violation violation =
+              Clients.findViolation(run.policy, location.getMemberName(), sourceClass);
+          if (violation != null && !run.policy.trustsLocation(location)) {
+            run.reportViolation(violation);
+          }
+        });
+  }
+
   /** Links the first hook in a constructor. */
   public static CallSite linkInheritance(Lookup caller, String hookName, MethodType type) {
     var location = new Location(caller.lookupClass(), ConstantDescs.INIT_NAME);
-    return linkTypeCheck(type, location, BoundTypes.findForInstance(caller.lookupClass()));
+    Class<?> createdClass = caller.lookupClass();
+    BoundTypes types = BoundTypes.findForInstance(createdClass);
+    if (LogStatements.findMutatingOverride(createdClass) == null) {
+      return linkTypeCheck(type, location, types);
+    }
+    return linkRunHook(
+        run -> {
+          run.checkTypes(location, types);
+          run.recordLoggableObject(createdClass);
+        });
   }
 
   private static CallSite linkTypeCheck(MethodType type, Location location, BoundTypes types) {

@@ -8,7 +8,32 @@ import java.util.stream.Stream;
 
 /** Recognizes the classes and annotations of Jackson 2 and 3, neither of which may be linked. */
 final class JacksonTypes {
+  /** Stands for every setting that lets JSON select a class by its name. */
+  static final String CLASS_ID_MEMBER = "com.fasterxml.jackson.annotation.JsonTypeInfo$Id.CLASS";
+
+  /** Stands for every method that changes a mapper of Jackson 2. */
+  static final String RECONFIGURATION_MEMBER =
+      "com.fasterxml.jackson.databind.ObjectMapper.configure";
+
   private JacksonTypes() {}
+
+  /** Returns whether an instance has a {@link MapperConfiguration}. */
+  static boolean isConfigured(Class<?> type) {
+    return listSupertypes(type)
+        .filter(JacksonTypes::isJacksonClass)
+        .map(Class::getSimpleName)
+        .anyMatch(
+            name ->
+                name.matches("Object(Mapper|Reader|Writer)|MapperConfig|(Des|S)erializerFactory"));
+  }
+
+  /** Returns whether an instance's configuration can change after its first use. */
+  static boolean isReconfigurable(Class<?> type) {
+    return listSupertypes(type)
+        .anyMatch(
+            parent ->
+                parent.getName().matches("com\\.fasterxml\\..*\\.(ObjectMapper|MapperConfig)"));
+  }
 
   static boolean isJacksonClass(Class<?> type) {
     return type.getName().startsWith("tools.jackson.")

@@ -58,6 +58,14 @@ final class ValueInspector {
         }
       };
 
+  private static final ClassValue<Boolean> IS_CONFIGURED =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return JacksonTypes.isConfigured(type);
+        }
+      };
+
   private final CodePolicy policy;
   private final Predicate<Object> isTracked;
   private final Set<Object> visitedTokens = Collections.newSetFromMap(new IdentityHashMap<>(4));
@@ -98,6 +106,8 @@ final class ValueInspector {
     try (var _ = CheckedRun.suspend()) {
       if (value instanceof BoundTypes types) {
         visitTypes(types);
+      } else if (value instanceof MapperConfiguration configuration) {
+        visitConfiguration(configuration);
       } else {
         visitValue(value);
       }
@@ -188,14 +198,58 @@ final class ValueInspector {
       }
       return;
     }
+    checkClients(part);
     hasMapper |= IS_MAPPER.get(part.getClass());
     BoundTypes types = BoundTypes.findForInstance(part.getClass());
     if (!types.isEmpty() && !policy.trustsClass(part.getClass())) {
       visitTypes(types);
     }
     List<?> tokens = TypeTokens.listParts(part);
-    if (!tokens.isEmpty() && visitedTokens.add(part)) {
+    boolean isConfigured = IS_CONFIGURED.get(part.getClass());
+    if ((isConfigured || !tokens.isEmpty()) && visitedTokens.add(part)) {
       tokens.forEach(this::visitPart);
+      if (isConfigured) {
+        visitConfiguration(new MapperConfiguration(part));
+      }
+    }
+  }
+
+  private void checkClients(Object part) {
+    Class<?> type = part.getClass();
+    boolean hasUncheckedParts =
+        policy.sharedValues.isImmutableContainer(part)
+            || ((type.isRecord() || type.isHidden())
+                && ApplicationCode.contains(type)
+                && !policy.trustsClass(type));
+    Object client = hasUncheckedParts && !isDeclared ? Clients.findUntypedClient(part) : null;
+    Violation violation =
+        client == null
+            ? null
+            : Clients.findViolation(
+                policy, "A shared " + ApplicationCode.getSourceClassName(type), client.getClass());
+    if (violation != null) {
+      recordDefect(new Defect(Object.class, violation));
+    }
+  }
+
+  private void visitConfiguration(MapperConfiguration configuration) {
+    configuration.namedClasses.forEach(this::visitPart);
+    configuration.lambdas.forEach(this::visitValue);
+    configuration.unlistedSettings.forEach(this::checkSetting);
+    // A Java handler's run may not have a mapper together with any mutable shared object.
+    if (policy.profile != Profile.JAVA_HANDLER) {
+      configuration.visibilitySettings.forEach(this::checkSetting);
+    }
+  }
+
+  private void checkSetting(String member) {
+    if (!policy.trustsMember(member)) {
+      String message =
+          ("It uses Jackson with %s, through which Jackson can reach code or state that is not"
+                  + " checked. %s")
+              .formatted(member.replace(".*", ""), policy.profile.describeDeclaration(member));
+      recordDefect(
+          new Defect(Object.class, new Violation(Violation.Kind.UNLISTED_CALL, member, message)));
     }
   }
 
@@ -211,6 +265,7 @@ final class ValueInspector {
         checkDeclared(getter.getDeclaringClass(), member);
       }
     }
+    types.unlistedSettings.forEach(this::checkSetting);
     types.enumClasses.stream().filter(visitedTokens::add).forEach(this::visitConstants);
   }
 

@@ -1,6 +1,9 @@
 package org.example.model;
 
 import dev.pulsecache.api.Codec;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 
 /** The types of another organization than that of the tests. */
 public final class Model {
@@ -40,6 +43,13 @@ public final class Model {
     @Override
     public Long decode(byte[] bytes) {
       return System.nanoTime();
+    }
+  }
+
+  public static final class ClockSerializer extends ValueSerializer<String> {
+    @Override
+    public void serialize(String value, JsonGenerator generator, SerializationContext context) {
+      generator.writeNumber(System.nanoTime());
     }
   }
 }

@@ -158,7 +158,7 @@ final class Agent implements ClassFileTransformer {
 
   private void transformClasses(Instrumentation instrumentation) {
     targets.forEach(target -> target.checkClass(Agent.class.getClassLoader()));
-    var _ = findTargets("", List.of());
+    var _ = findTargets("", List.of("jakarta/"), null);
     instrumentation.addTransformer(this, true);
     retransformClasses(this::isTarget);
   }
@@ -168,14 +168,17 @@ final class Agent implements ClassFileTransformer {
         Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
             .map(supertype -> supertype.getName().replace('.', '/'))
             .toList();
-    return !findTargets(type.getName().replace('.', '/'), supertypeNames).isEmpty();
+    return !findTargets(
+            type.getName().replace('.', '/'), supertypeNames, type.getProtectionDomain())
+        .isEmpty();
   }
 
   /** Runs for every class that loads, so it uses no lambda, which would load more. */
-  private List<HookTarget> findTargets(String internalName, List<String> supertypeNames) {
+  private List<HookTarget> findTargets(
+      String internalName, List<String> supertypeNames, @Nullable ProtectionDomain domain) {
     List<HookTarget> matches = new ArrayList<>();
     for (HookTarget target : targets) {
-      if (target.matchesClass(internalName, supertypeNames)) {
+      if (target.matchesClass(internalName, supertypeNames, domain)) {
         matches.add(target);
       }
     }
@@ -202,7 +205,7 @@ final class Agent implements ClassFileTransformer {
     try {
       // Parsing loads JDK classes, so it must not run for one of them.
       List<HookTarget> matches =
-          findTargets(className, loader == null ? List.of() : listSupertypes(bytes));
+          findTargets(className, loader == null ? List.of() : listSupertypes(bytes), domain);
       return matches.isEmpty() ? null : insertHooks(bytes, matches);
     } catch (RuntimeException | LinkageError e) {
       recordFailure(e); // The JVM would ignore it.

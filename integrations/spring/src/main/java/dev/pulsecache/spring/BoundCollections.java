@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.util.ObjectUtils;
 
 /**
@@ -17,6 +18,8 @@ import org.springframework.util.ObjectUtils;
  * Thread-safe.
  */
 final class BoundCollections {
+  static final String DECLARATION = ConfigurationProperties.class.getName() + ".*";
+
   private static final Map<Object, SharedField> fieldsByCollection =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, SharedField>build().asMap();
 

@@ -161,6 +161,31 @@ enum Hook {
       "org/springframework/beans/factory/support/CglibSubclassingInstantiationStrategy$LookupOverrideMethodInterceptor"
           + " intercept"),
 
+  /** Follows the creation of Jackson's context for one value, which has the mapper's settings. */
+  MAPPER_USE(
+      "tools/jackson/databind/SerializationContext <init>",
+      "tools/jackson/databind/DeserializationContext <init>",
+      "com/fasterxml/jackson/databind/SerializerProvider <init>",
+      "com/fasterxml/jackson/databind/DeserializationContext <init>"),
+
+  /** Follows each change of one of the {@link SpringObjects} that have setters. */
+  CLIENT_CHANGE(
+      "org/springframework/jdbc/support/JdbcAccessor set*",
+      "org/springframework/jdbc/core/JdbcTemplate set*",
+      "org/springframework/jdbc/core/BeanPropertyRowMapper set*",
+      "org/springframework/jdbc/core/SingleColumnRowMapper set*",
+      "org/springframework/transaction/support/DefaultTransactionDefinition set*",
+      "org/springframework/transaction/support/TransactionTemplate set*",
+      "org/springframework/context/support/MessageSourceSupport set*",
+      "org/springframework/context/support/DelegatingMessageSource set*",
+      "org/springframework/context/support/AbstractMessageSource set*",
+      "org/springframework/context/support/AbstractResourceBasedMessageSource set* add*",
+      "org/springframework/context/support/ReloadableResourceBundleMessageSource set* clearCache",
+      "org/apache/ibatis/session/Configuration set* addInterceptor"),
+
+  /** Starts an instance method of one of the {@link Plugins}. */
+  PLUGIN_CALL("?"),
+
   /** Reads the setting that the argument names. */
   SETTING_READ(
       "java/lang/System getProperty",
@@ -227,8 +252,8 @@ enum Hook {
 
   /**
    * Each is an internal class name and method names. In the former, a leading * matches any prefix,
-   * and a leading + selects the direct subtypes. A method name with a parameter list selects one
-   * overload.
+   * and a leading + selects the direct subtypes, and ? stands for all {@link Plugins}. A method
+   * name with a parameter list selects one overload, and a trailing * matches any suffix.
    */
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
   final List<String> targets;

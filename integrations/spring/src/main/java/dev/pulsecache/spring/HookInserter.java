@@ -81,9 +81,9 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION || hook == Hook.BEAN_LOOKUP;
   }
 
-  /** A constructor's receiver is initialized only then. */
+  /** A constructor's receiver is initialized only then, and a setter has made its change. */
   private boolean reportsReturn() {
-    return method.methodName().equalsString("<init>");
+    return method.methodName().equalsString("<init>") || hook == Hook.CLIENT_CHANGE;
   }
 
   private void loadArgument(CodeBuilder code) {

@@ -29,6 +29,7 @@ final class HookListeners {
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
       case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
+      case CLIENT_CHANGE -> (client, _) -> SharedFields.handleClientChange(client);
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
       case STATUS_CHECK ->
@@ -256,6 +257,8 @@ final class HookListeners {
           scope.filterIds.add(TracingIds.abbreviateId(String.valueOf(argument)));
         }
       }
+      case PLUGIN_CALL -> scope.getChecker().checkPlugin(requireNonNull(receiver).getClass());
+      case MAPPER_USE -> scope.getChecker().checkMapperContext(requireNonNull(receiver));
       case BEAN_LOOKUP -> scope.getChecker().checkPart(argument, "the bean factory");
       case BEAN_CREATION -> scope.recordVolatileInput(MissCause.createBeanCreation(argument));
       case DECLARED_CODE ->

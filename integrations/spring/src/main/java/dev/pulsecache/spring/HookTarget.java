@@ -2,12 +2,15 @@ package dev.pulsecache.spring;
 
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
+import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 
 /**
@@ -20,7 +23,8 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
   enum Selector {
     CLASS,
     SUFFIX,
-    DIRECT_SUBTYPES
+    DIRECT_SUBTYPES,
+    PLUGINS
   }
 
   static HookTarget parse(Hook hook, String text) {
@@ -29,6 +33,7 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
         switch (text.charAt(0)) {
           case '*' -> Selector.SUFFIX;
           case '+' -> Selector.DIRECT_SUBTYPES;
+          case '?' -> Selector.PLUGINS;
           default -> Selector.CLASS;
         };
     return new HookTarget(
@@ -47,8 +52,11 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
   }
 
   /** Runs for every class that loads, so it must load none. */
-  boolean matchesClass(String internalName, List<String> supertypeNames) {
-    if (selector == Selector.DIRECT_SUBTYPES) {
+  boolean matchesClass(
+      String internalName, List<String> supertypeNames, @Nullable ProtectionDomain domain) {
+    if (selector == Selector.PLUGINS) {
+      return Plugins.isPlugin(internalName, supertypeNames, domain);
+    } else if (selector == Selector.DIRECT_SUBTYPES) {
       return supertypeNames.contains(className);
     }
     return selector == Selector.SUFFIX
@@ -57,6 +65,12 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
   }
 
   boolean matchesMethod(MethodModel method) {
+    if (selector == Selector.PLUGINS) {
+      return method.code().isPresent()
+          && !method.flags().has(AccessFlag.STATIC)
+          && !method.flags().has(AccessFlag.PRIVATE)
+          && !method.methodName().equalsString("<init>");
+    }
     for (String name : methodNames) {
       if (matchesName(method, name)) {
         return true;
@@ -70,12 +84,14 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
     return method.code().isPresent()
         && (name.endsWith(")")
             ? (ownName + method.methodTypeSymbol().displayDescriptor()).startsWith(name)
-            : name.equals(ownName));
+            : name.endsWith("*")
+                ? ownName.startsWith(name.replace("*", ""))
+                : name.equals(ownName));
   }
 
   /** Throws unless {@code model}, a class that this target matches, has all of its methods. */
   void checkMethods(ClassModel model) {
-    if (selector == Selector.DIRECT_SUBTYPES) {
+    if (selector == Selector.DIRECT_SUBTYPES || selector == Selector.PLUGINS) {
       return; // A subtype may inherit them.
     }
     for (String name : methodNames) {
@@ -96,7 +112,9 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
    */
   void checkClass(ClassLoader loader) {
     boolean isJdkClass = className.matches("(java|jdk|sun)/.*");
-    if (selector == Selector.SUFFIX || !(isJdkClass || hasPackage(loader))) {
+    if (selector == Selector.SUFFIX
+        || selector == Selector.PLUGINS
+        || !(isJdkClass || hasPackage(loader))) {
       return;
     } else if (loader.getResource(className + ClassUtils.CLASS_FILE_SUFFIX) == null) {
       throw createMismatch("class " + className);

@@ -125,10 +125,20 @@ final class RunChecker implements RunListener {
   @Override
   public boolean trackField(@Nullable Object owner, Field field) {
     SharedField sharedField = SharedFields.findField(owner, field);
-    if (sharedField != null && scope.fieldReads.addField(sharedField) == null) {
-      scope.markUncacheable(MissCause.createChangedState(sharedField.getName()));
+    if (sharedField != null) {
+      addFieldRead(sharedField);
     }
     return sharedField != null;
+  }
+
+  private void addFieldRead(SharedField field) {
+    if (scope.fieldReads.addField(field) == null) {
+      scope.markUncacheable(MissCause.createChangedState(field.getName()));
+    }
+  }
+
+  void checkMapperContext(Object context) {
+    run.checkMapperContext(context);
   }
 
   @Override
@@ -143,7 +153,7 @@ final class RunChecker implements RunListener {
     SharedField collection = BoundCollections.findField(object);
     if (collection != null) {
       if (trackedObjects.add(object)) {
-        trackContent(collection);
+        trackContent(collection, BoundCollections.DECLARATION);
       }
       return true;
     } else if (SharedFields.isOwner(object) && isPlainClass(object.getClass())) {
@@ -154,6 +164,9 @@ final class RunChecker implements RunListener {
     }
     List<Object> delegates = SpringObjects.listDelegates(object);
     if (delegates != null && trackedObjects.add(object)) {
+      if (SpringObjects.hasSetters(object)) {
+        addFieldRead(SharedFields.getClientSettings(object));
+      }
       delegates.forEach(delegate -> checkPart(delegate, "a " + object.getClass().getName()));
     }
     return delegates != null;
@@ -173,8 +186,20 @@ final class RunChecker implements RunListener {
         || policy.trustsMember(base.getName() + ".*");
   }
 
-  /** Makes the result depend on the version of {@code field}, and checks the parts of its value. */
-  void trackContent(SharedField field) {
+  /**
+   * Makes the result depend on the version of {@code field}, and checks the parts of its value.
+   *
+   * @param declaration states that no change of the field is undone during one run
+   */
+  void trackContent(SharedField field, String declaration) {
+    if (!policy.trustsMember(declaration)) {
+      String message =
+          ("It read %s, which each hit compares. If no such value is changed and changed back"
+                  + " during one run, add \"%s\" to pulse.trusted-calls.")
+              .formatted(field.getName(), declaration);
+      // An expiry does not cover it, as it does not cover any other state of the application.
+      scope.markUncacheable(MissCause.create("shared_state", message));
+    }
     SharedField.Version version = scope.fieldReads.addField(field);
     if (version == null) {
       scope.markUncacheable(MissCause.createChangedState(field.getName()));
@@ -203,11 +228,21 @@ final class RunChecker implements RunListener {
    * Records that a library's {@code type} has run code that an annotation or a mapping declares.
    */
   void checkDeclaredCode(Class<?> type) {
+    checkUnlistedClass("An expression or a constraint", type);
+  }
+
+  /** Records that a method of one of the {@link Plugins} runs. */
+  void checkPlugin(Class<?> type) {
+    checkUnlistedClass("A framework", ClassUtils.getUserClass(type));
+  }
+
+  private void checkUnlistedClass(String userDescription, Class<?> type) {
     String member = type.getName() + ".*";
     if (!policy.trustsMember(member)) {
       String message =
-          "An expression or a constraint used %s, which may read a clock or static state. %s"
-              .formatted(type.getName(), Profile.SPRING.describeDeclaration(member));
+          "%s used %s, which may read a clock or static state. %s"
+              .formatted(
+                  userDescription, type.getName(), Profile.SPRING.describeDeclaration(member));
       handleViolation(new Violation(Violation.Kind.UNLISTED_CALL, member, message, null));
     }
   }

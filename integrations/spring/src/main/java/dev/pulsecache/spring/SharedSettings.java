@@ -7,6 +7,7 @@ import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.expression.EnvironmentAccessor;
 import org.springframework.core.env.Environment;
+import org.springframework.core.env.PropertyResolver;
 import org.springframework.expression.spel.support.ReflectiveMethodExecutor;
 
 /**
@@ -14,6 +15,8 @@ import org.springframework.expression.spel.support.ReflectiveMethodExecutor;
  * SharedField}s. Thread-safe.
  */
 final class SharedSettings {
+  static final String DECLARATION = PropertyResolver.class.getName() + ".getProperty";
+
   /** The {@link FieldReads} of a run or of a method keep a field reachable. */
   private static final Cache<Setting, SharedField> fields =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
@@ -43,7 +46,8 @@ final class SharedSettings {
                   setting ->
                       SharedField.createComparedField(
                           "the property " + setting.name,
-                          () -> Collections.singletonList(setting.readValue()))));
+                          () -> Collections.singletonList(setting.readValue()))),
+              DECLARATION);
     }
   }
 

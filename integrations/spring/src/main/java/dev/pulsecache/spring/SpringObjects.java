@@ -54,8 +54,8 @@ final class SpringObjects {
   private static final Map<String, String> DELEGATE_PATHS =
       Map.of(
           "org.apache.ibatis.binding.MapperProxy", "sqlSession",
-          "org.apache.ibatis.session.defaults.DefaultSqlSessionFactory",
-              "configuration.environment.dataSource",
+          "org.apache.ibatis.session.defaults.DefaultSqlSessionFactory", "configuration",
+          "org.apache.ibatis.session.Configuration", "environment.dataSource",
           "org.mybatis.spring.SqlSessionTemplate", "sqlSessionFactory",
           "org.springframework.jdbc.core.JdbcTemplate", "dataSource",
           "org.springframework.jdbc.core.namedparam.NamedParameterJdbcTemplate",
@@ -65,7 +65,20 @@ final class SpringObjects {
   private static final String FRAGMENT_ADVICE_CLASS =
       "org.springframework.data.repository.core.support.RepositoryFactorySupport$ImplementationMethodExecutionInterceptor";
 
+  /** These have setters, and no delegate. */
+  private static final Pattern PLAIN_CLIENT_CLASS =
+      Pattern.compile(
+          "org\\.springframework\\.(jdbc\\.core\\.(BeanProperty|DataClass|SingleColumn)RowMapper"
+              + "|transaction\\.support\\.TransactionTemplate)");
+
   private SpringObjects() {}
+
+  /**
+   * Returns whether {@code object}, which has delegates, may report a {@link Hook#CLIENT_CHANGE}.
+   */
+  static boolean hasSetters(Object object) {
+    return !(object instanceof Advised || object instanceof Proxy);
+  }
 
   /** Returns whether a bean of the application may extend {@code type}. */
   static boolean isBaseClass(Class<?> type) {
@@ -78,6 +91,9 @@ final class SpringObjects {
     if (path != null) {
       Object delegate = readField(object, path);
       return delegate == null ? null : List.of(delegate);
+    }
+    if (PLAIN_CLIENT_CLASS.matcher(object.getClass().getName()).matches()) {
+      return List.of();
     }
     return switch (object) {
       case Advised proxy -> listDelegatesOfProxy(proxy);

@@ -15,6 +15,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
 })
 @Import({
   BoundPropertiesTest.CatalogController.class,
+  LibraryConfigurationTest.ConfiguredController.class,
+  LibraryConfigurationTest.PluginConfiguration.class,
   AdviceTest.AdviceController.class,
   AdviceTest.RuleService.class,
   TestSecurityConfiguration.class,

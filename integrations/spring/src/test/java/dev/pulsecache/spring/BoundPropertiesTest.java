@@ -18,7 +18,7 @@ import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 
-/** The collections that Spring binds need no declaration, although they are mutable. */
+/** The collections that Spring binds are mutable, so each hit compares them. */
 @ExtendWith(TestServices.Extension.class)
 class BoundPropertiesTest {
   @ConfigurationProperties("test.catalog")

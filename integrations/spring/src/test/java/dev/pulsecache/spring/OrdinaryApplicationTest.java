@@ -24,10 +24,10 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.jdbc.core.simple.JdbcClient;
 
-/** Every read of an ordinary JPA application hits, with one declaration, and sees each write. */
+/** Every read of an ordinary JPA application hits, with two declarations, and sees each write. */
 class OrdinaryApplicationTest {
   private static final String DECLARATION =
-      "--pulse.trusted-calls=dev.pulsecache.rental.Rental.new";
+      "--pulse.trusted-calls=dev.pulsecache.rental.Rental.new," + BoundCollections.DECLARATION;
 
   private static PostgresServer server;
   private static StoreCluster cluster;

@@ -35,6 +35,8 @@ final class TestServices implements AutoCloseable {
           "org.apache.commons.lang3.builder.ToStringBuilder.reflectionToString",
           "org.jooq.**",
           "org.springframework.boot.json.**",
+          BoundCollections.DECLARATION,
+          SharedSettings.DECLARATION,
           CallController.class.getName() + ".callUrl",
           ContextController.class.getName() + ".findObservationContext",
           ContextController.class.getName() + ".getTenantByReflection",
@@ -155,7 +157,6 @@ final class TestServices implements AutoCloseable {
   private static ConfigurableApplicationContext startService(
       Class<?> type, String[] extraSettings, String... settings) {
     String[] commonSettings = {
-      "--pulse.trusted-calls=" + String.join(",", TRUSTED_CALLS),
       "--server.port=0",
       "--server.address=127.0.0.1",
       "--spring.main.banner-mode=off",
@@ -163,8 +164,10 @@ final class TestServices implements AutoCloseable {
       "--management.tracing.sampling.probability=1",
       "--pulse.cluster-file=" + directory.resolve("cluster.yaml")
     };
-    return SpringApplication.run(
-        type,
+    var application = new SpringApplication(type);
+    application.setDefaultProperties(
+        Map.of("pulse.trusted-calls", String.join(",", TRUSTED_CALLS)));
+    return application.run(
         Stream.of(commonSettings, settings, extraSettings)
             .flatMap(Stream::of)
             .toArray(String[]::new));

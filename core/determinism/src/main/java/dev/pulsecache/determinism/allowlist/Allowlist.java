@@ -107,6 +107,10 @@ public final class Allowlist {
     return findEntries(className).findAny().isPresent();
   }
 
+  public boolean containsClient(String className) {
+    return findEntries(className).anyMatch(entry -> entry.kind() == Entry.Kind.CLIENT);
+  }
+
   Stream<Entry> findEntries(String className) {
     return Stream.concat(
         entriesByClassName.getOrDefault(className, List.of()).stream(),

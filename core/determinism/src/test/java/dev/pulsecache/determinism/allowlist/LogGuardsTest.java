@@ -100,7 +100,7 @@ class LogGuardsTest {
   void findsGuardOfLoggingStatements(String methodName) throws IOException {
     CodeModel body = readBody(methodName);
     List<?> instructions = body.elementStream().filter(Instruction.class::isInstance).toList();
-    assertThat(LogGuards.findGuardIndexes(body).stream().mapToObj(instructions::get))
+    assertThat(LogGuards.findConditionalCalls(body).keySet().stream().map(instructions::get))
         .singleElement()
         .matches(guard -> ((InvokeInstruction) guard).name().stringValue().endsWith("Enabled"));
   }
@@ -120,7 +120,7 @@ class LogGuardsTest {
         "throwException"
       })
   void rejectsLevelThatCanChangeResult(String methodName) throws IOException {
-    assertThat(LogGuards.findGuardIndexes(readBody(methodName)).isEmpty()).isTrue();
+    assertThat(LogGuards.findConditionalCalls(readBody(methodName))).isEmpty();
   }
 
   private static CodeModel readBody(String methodName) throws IOException {
