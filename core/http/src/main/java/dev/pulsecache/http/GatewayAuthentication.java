@@ -12,6 +12,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.Authenticator;
+import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.IdentifiedRequest;
 import dev.pulsecache.transport.IoLoop;
@@ -53,6 +54,7 @@ record GatewayAuthentication(
       HttpExchange exchange,
       HostedEndpoint endpoint,
       CallKey request,
+      ClientOptions options,
       BiConsumer<Outcome, String> responder) {
     List<String> values = exchange.getRequest().headers().getAll(headerName);
     if (values.size() > 1) {
@@ -78,6 +80,7 @@ record GatewayAuthentication(
                 new CallKey(endpoint.getName(), argument),
                 Math.max(0, deadlineNs - System.nanoTime()),
                 traceContext,
+                options,
                 responder);
           } else if (identity.status() == Status.OUTCOME_UNKNOWN) {
             // The request itself has not run.
@@ -98,6 +101,8 @@ record GatewayAuthentication(
           key,
           timeoutNs,
           traceContext,
+          // It has the criticality of the request, and a write needs it even without a client.
+          endpoint.isWrite() ? new ClientOptions(options.criticality(), () -> false) : options,
           identity -> loop.execute(() -> continuation.accept(identity)));
     }
   }

@@ -13,6 +13,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.Authenticator;
+import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -59,8 +60,15 @@ public final class HttpGateway implements AutoCloseable {
     this.isLoopback = address.getAddress().isLoopbackAddress();
     this.fetcher =
         fetcherDecorator.apply(
-            (endpoint, key, traceContext, responder) ->
-                Outcomes.fetchOutcome(node, endpoint, key, traceContext, responder));
+            (endpoint, key, traceContext, options, responder) ->
+                Outcomes.fetchOutcome(
+                    node,
+                    endpoint,
+                    key,
+                    node.getConfig().requestTimeout().toNanos(),
+                    traceContext,
+                    options,
+                    responder));
     this.authentication = GatewayAuthentication.create(loop, node, authenticator);
     this.server =
         new HttpServer(
@@ -115,10 +123,12 @@ public final class HttpGateway implements AutoCloseable {
     BiConsumer<Outcome, String> responder =
         (outcome, cacheStatus) ->
             exchange.runOnLoop(() -> route.sendOutcome(exchange, outcome, cacheStatus));
+    var options =
+        new ClientOptions(endpoint.getEndpoint().getCriticality(), exchange::hasClientClosed);
     if (endpoint.getEndpoint().requiresIdentity()) {
-      requireNonNull(authentication).fetchOutcome(exchange, endpoint, key, responder);
+      requireNonNull(authentication).fetchOutcome(exchange, endpoint, key, options, responder);
     } else {
-      fetcher.fetchOutcome(endpoint, key, exchange.getTraceparent(), responder);
+      fetcher.fetchOutcome(endpoint, key, exchange.getTraceparent(), options, responder);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.http;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,5 +15,6 @@ public interface OutcomeFetcher {
       HostedEndpoint endpoint,
       CallKey key,
       @Nullable String traceContext,
+      ClientOptions options,
       BiConsumer<Outcome, String> responder);
 }

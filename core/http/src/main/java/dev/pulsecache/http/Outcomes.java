@@ -12,9 +12,11 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.TraceSpan;
+import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Maps call outcomes to HTTP status codes and {@code Cache-Status} values (RFC 9211). */
@@ -42,6 +44,18 @@ public final class Outcomes {
       long timeoutNs,
       @Nullable String traceContext,
       BiConsumer<Outcome, String> responder) {
+    fetchOutcome(node, endpoint, key, timeoutNs, traceContext, ClientOptions.DEFAULT, responder);
+  }
+
+  /** Like the above, with what admission should know about the client. */
+  public static void fetchOutcome(
+      ServiceNode node,
+      HostedEndpoint endpoint,
+      CallKey key,
+      long timeoutNs,
+      @Nullable String traceContext,
+      ClientOptions options,
+      BiConsumer<Outcome, String> responder) {
     TraceSpan span = TraceSpan.startRequest(endpoint.getName(), traceContext);
     Outcome hit = endpoint.isWrite() ? null : node.findHit(endpoint, key);
     if (hit != null) {
@@ -49,18 +63,26 @@ public final class Outcomes {
         span.endWithHit();
       }
       responder.accept(hit, "pulse; hit");
+      return;
+    }
+    Consumer<Outcome> missResponder =
+        outcome -> {
+          if (span != null) {
+            span.endWithOutcome(outcome, endpoint.isWrite());
+          }
+          responder.accept(outcome, describeForward(outcome, endpoint.isWrite()));
+        };
+    Outcome refusal = endpoint.findEarlyRefusal(options);
+    if (refusal != null) {
+      missResponder.accept(refusal);
     } else {
       node.invoke(
           endpoint,
           key,
           timeoutNs,
           span == null ? traceContext : span.getTraceContext(),
-          outcome -> {
-            if (span != null) {
-              span.endWithOutcome(outcome, endpoint.isWrite());
-            }
-            responder.accept(outcome, describeForward(outcome, endpoint.isWrite()));
-          });
+          options,
+          missResponder);
     }
   }
 

@@ -26,6 +26,7 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
+import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.Dispatcher;
 import dev.pulsecache.runtime.handler.EmbeddedRuns;
 import dev.pulsecache.runtime.handler.HandlerContext;
@@ -277,13 +278,20 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
       long timeoutNs,
       @Nullable String traceContext,
       Consumer<Outcome> responder) {
+    invoke(endpoint, key, timeoutNs, traceContext, ClientOptions.DEFAULT, responder);
+  }
+
+  /** Like the above, with what admission should know about the client. */
+  public void invoke(
+      HostedEndpoint endpoint,
+      CallKey key,
+      long timeoutNs,
+      @Nullable String traceContext,
+      ClientOptions options,
+      Consumer<Outcome> responder) {
     RequestKind kind = endpoint.isWrite() ? RequestKind.WRITE : RequestKind.READ;
-    var request = new Frame.Request(0, kind, key, timeoutNs, traceContext);
-    if (loop.inEventLoop()) {
-      dispatcher.handleLocalRequest(endpoint, request, responder);
-    } else {
-      loop.execute(() -> dispatcher.handleLocalRequest(endpoint, request, responder));
-    }
+    dispatcher.handleLocalRequest(
+        endpoint, new Frame.Request(0, kind, key, timeoutNs, traceContext), options, responder);
   }
 
   public NodeStore getStore() {

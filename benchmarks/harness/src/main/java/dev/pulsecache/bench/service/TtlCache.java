@@ -103,9 +103,9 @@ public final class TtlCache {
 
   /** Returns a fetcher that answers a gateway's reads from this cache. */
   public OutcomeFetcher decorateFetcher(OutcomeFetcher delegate) {
-    return (endpoint, key, traceContext, responder) -> {
+    return (endpoint, key, traceContext, options, responder) -> {
       if (endpoint.isWrite()) {
-        delegate.fetchOutcome(endpoint, key, traceContext, responder);
+        delegate.fetchOutcome(endpoint, key, traceContext, options, responder);
         return;
       }
       TimedEntry found = findEntry(key);
@@ -115,7 +115,7 @@ public final class TtlCache {
               if (value instanceof Outcome outcome) {
                 responder.accept(outcome, "pulse; hit");
               } else {
-                delegate.fetchOutcome(endpoint, key, traceContext, responder);
+                delegate.fetchOutcome(endpoint, key, traceContext, options, responder);
               }
             });
       } else {
@@ -125,6 +125,7 @@ public final class TtlCache {
             endpoint,
             key,
             traceContext,
+            options,
             (outcome, cacheStatus) -> {
               completeEntry(added, isCacheable(outcome) ? outcome : null, outcome.body().length);
               responder.accept(outcome, cacheStatus);

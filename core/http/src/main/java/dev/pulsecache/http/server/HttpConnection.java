@@ -49,6 +49,25 @@ final class HttpConnection {
   /** Bounds the time for which the buffered input of a closed connection holds the loop. */
   private static final int MAX_ORPHANED_REQUEST_COUNT = 4096;
 
+  /** The life cycle. It only advances, except that {@link #MOVING} returns to {@link #OPEN}. */
+  private enum State {
+    OPEN,
+    /** On its way to the event loop of another group. */
+    MOVING,
+    /** The last response has been sent, and input is discarded until the client closes. */
+    OUTPUT_ENDED,
+    /** The channel is closed, and its buffered input is being parsed. */
+    PARSING_AFTER_CLOSE,
+    /** The channel is closed, and the writes that it delivered are being started. */
+    WRITING_AFTER_CLOSE,
+    /** The server no longer counts the connection. */
+    REMOVED;
+
+    boolean isClosed() {
+      return compareTo(PARSING_AFTER_CLOSE) >= 0;
+    }
+  }
+
   private final HttpServer server;
   private final Channel channel;
   private final int number;
@@ -72,13 +91,11 @@ final class HttpConnection {
 
   private ConnectionGroup group;
   private long idleMs;
-  private boolean isMoving;
-  private boolean flushRequested;
-  private boolean inputEnded;
-  private boolean outputEnded;
-  private boolean isClosed;
-  private boolean isInputFinished;
-  private boolean isRemoved;
+  private State state = State.OPEN;
+  private boolean isFlushRequested;
+
+  /** The client may half-close in any state. */
+  private volatile boolean hasInputEnded;
 
   HttpConnection(HttpServer server, ConnectionGroup group, Channel channel, int number) {
     this.group = group;
@@ -108,13 +125,14 @@ final class HttpConnection {
     return channel;
   }
 
+  /** Thread-safe. */
   boolean hasClientClosed() {
-    return inputEnded || !channel.isActive();
+    return hasInputEnded || !channel.isActive();
   }
 
   void addExchange(HttpExchange exchange) {
     idleMs = 0;
-    if (isClosed) {
+    if (state.isClosed()) {
       addOrphanedExchange(exchange);
     } else if (!tryStartExchange(exchange)) {
       blockedExchange = exchange;
@@ -124,21 +142,21 @@ final class HttpConnection {
 
   /** Sends 100 (Continue) unless it would overtake a response; the client then times out on it. */
   void sendContinue() {
-    if (isIdle() && !isClosed) {
+    if (isIdle() && !state.isClosed()) {
       writer.writeContinue();
       requestFlush();
     }
   }
 
   void requestFlush() {
-    if (!flushRequested) {
+    if (!isFlushRequested) {
       group.loop.requestFlush(flushTask);
-      flushRequested = true;
+      isFlushRequested = true;
     }
   }
 
   void handleEndOfInput() {
-    inputEnded = true;
+    hasInputEnded = true;
     requestFlush();
   }
 
@@ -188,7 +206,9 @@ final class HttpConnection {
 
   /** Frees the output of a closed connection. Its complete requests run without a response. */
   void handleClose() {
-    isClosed = true;
+    if (!state.isClosed()) {
+      state = State.PARSING_AFTER_CLOSE;
+    }
     if (!writer.isWritable()) {
       server.reportRejection();
     }
@@ -222,7 +242,9 @@ final class HttpConnection {
 
   /** Called when no further request of a closed connection will be parsed. Idempotent. */
   void finishInput() {
-    isInputFinished = true;
+    if (state != State.REMOVED) {
+      state = State.WRITING_AFTER_CLOSE;
+    }
     reader.releaseMemory();
     continueAfterClose();
   }
@@ -242,8 +264,8 @@ final class HttpConnection {
         write.releaseRequest();
       }
     }
-    if (isInputFinished && orphanedWrites.isEmpty() && !isRemoved) {
-      isRemoved = true;
+    if (state == State.WRITING_AFTER_CLOSE && orphanedWrites.isEmpty()) {
+      state = State.REMOVED;
       server.removeConnection();
     }
   }
@@ -283,8 +305,8 @@ final class HttpConnection {
   }
 
   private void flushResponses() {
-    flushRequested = false;
-    if (isClosed) {
+    isFlushRequested = false;
+    if (state.isClosed()) {
       continueAfterClose();
       return;
     }
@@ -302,7 +324,7 @@ final class HttpConnection {
         // In the next iteration, so that a pipelining client cannot monopolize this one.
         group.loop.execute(this::startBlockedExchange);
       }
-      if ((inputEnded || reader.isDiscarding()) && isIdle()) {
+      if ((hasInputEnded || reader.isDiscarding()) && isIdle()) {
         endOutput();
       } else {
         moveIfReassigned();
@@ -314,16 +336,16 @@ final class HttpConnection {
 
   private boolean canMove() {
     return isIdle()
-        && !flushRequested
-        && !inputEnded
+        && !isFlushRequested
+        && !hasInputEnded
         && !reader.isDiscarding()
         && channel.isActive();
   }
 
   private void moveIfReassigned() {
     ConnectionGroup target = server.selectGroup(number);
-    if (!target.equals(group) && !isMoving && !server.isDraining() && canMove()) {
-      isMoving = true;
+    if (!target.equals(group) && state == State.OPEN && !server.isDraining() && canMove()) {
+      state = State.MOVING;
       channel.config().setAutoRead(false);
       // Netty deregisters in a later task, and an end of input is still read until then.
       channel.deregister().addListener(_ -> finishMove(canMove() ? target : group));
@@ -339,7 +361,9 @@ final class HttpConnection {
     ChannelFactory.registerChannel(target.loop, channel)
         .addListener(
             _ -> {
-              isMoving = false;
+              if (state == State.MOVING) {
+                state = State.OPEN;
+              }
               target.addConnection(this);
               channel.config().setAutoRead(blockedExchange == null);
             });
@@ -376,10 +400,10 @@ final class HttpConnection {
 
   /** Half-closes after the last response, and closes once the client has done so too. */
   private void endOutput() {
-    if (inputEnded || reader.holdsScarceMemory()) {
+    if (hasInputEnded || reader.holdsScarceMemory()) {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.close());
-    } else if (!outputEnded) {
-      outputEnded = true;
+    } else if (state != State.OUTPUT_ENDED) {
+      state = State.OUTPUT_ENDED;
       SslHandler tls = channel.pipeline().get(SslHandler.class);
       (tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound())
           .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());

@@ -112,7 +112,7 @@ public final class HttpExchange {
     return traceparent != null && TRACEPARENT.matcher(traceparent).matches() ? traceparent : null;
   }
 
-  /** Returns whether the client has closed or half-closed the connection. */
+  /** Returns whether the client has closed or half-closed the connection. Thread-safe. */
   public boolean hasClientClosed() {
     return connection.hasClientClosed();
   }

@@ -4,17 +4,16 @@ package dev.pulsecache.runtime.admission;
  * The adaptive limit on the client requests that an instance has in progress. It may be a fraction
  * of one request. Event loop only. See journal/overload.md.
  *
- * <p>It seeks the concurrency at which 40% of the requests are delayed by a queue, so a few slow
- * hosts among many do not lower it. Its steps grow while they have the same direction, because a
- * cluster's capacity changes twentyfold with the content of its caches. Without congestion it stays
- * just above the concurrency in use, and every timely answer raises it. A stall therefore stops
- * admission at once, before any delay has been reported.
+ * <p>It seeks the concurrency at which a given share of the requests is delayed by a queue, so a
+ * few slow hosts among many do not lower it. Its steps grow while they have the same direction,
+ * because a cluster's capacity changes twentyfold with the content of its caches. Without
+ * congestion it stays just above the concurrency in use, and every timely answer raises it. A stall
+ * therefore stops admission at once, before any delay has been reported.
  */
 final class ConcurrencyLimit {
   static final long INTERVAL_NS = 100_000_000;
 
   private static final double IDLE_LIMIT = 64;
-  private static final double TARGET_DELAYED_SHARE = 0.4;
 
   /** The consecutive intervals after which a step doubles or halves the limit. */
   private static final int MAX_RISE_STREAK = 8;
@@ -30,11 +29,7 @@ final class ConcurrencyLimit {
   /** A request that outlasts its slot shows that many more slots will be needed. */
   private static final int SLOW_REQUEST_INCREASE = 8;
 
-  /**
-   * In sustained overload, each reported delay also explains this many slow, unreported requests.
-   */
-  private static final int UNREPORTED_DELAYS_PER_REPORT = 7;
-
+  private final double targetDelayedShare;
   private double minLimit = 1;
   private double limit = IDLE_LIMIT;
 
@@ -46,16 +41,15 @@ final class ConcurrencyLimit {
   // The current interval.
   private int peakSlotCount;
   private int timelyCount;
-  private int slowUnreportedCount;
   private int delayedCount;
   private double delayedLimitSum;
 
-  double getValue() {
-    return limit;
+  ConcurrencyLimit(double targetDelayedShare) {
+    this.targetDelayedShare = targetDelayedShare;
   }
 
-  double getMinimum() {
-    return minLimit;
+  double getValue() {
+    return limit;
   }
 
   void setMinimum(double newMinLimit) {
@@ -71,17 +65,14 @@ final class ConcurrencyLimit {
    *
    * @param demandCount the requests that have a slot or wait for one
    */
-  void recordTimelyRequest(int demandCount, boolean isFinished) {
+  void recordTimelyRequest(int demandCount, boolean isFinished, boolean isShedding) {
     timelyCount++;
-    if (streak == MAX_RISE_STREAK && demandCount > limit && 4 * delayedCount < timelyCount) {
+    if (!(isFinished && isShedding)
+        && streak == MAX_RISE_STREAK
+        && demandCount > limit
+        && 4 * delayedCount < timelyCount) {
       limit += isFinished ? 1 : SLOW_REQUEST_INCREASE;
     }
-  }
-
-  /** Records a request that finishes in sustained overload without a reported delay. */
-  void recordOverloadRequest(boolean isSlow) {
-    timelyCount++;
-    slowUnreportedCount += isSlow ? 1 : 0;
   }
 
   /** Records a delay of a request that was admitted under {@code startLimit}. */
@@ -91,32 +82,31 @@ final class ConcurrencyLimit {
   }
 
   /**
-   * Adapts the limit. Call it every {@link #INTERVAL_NS}.
+   * Adapts the limit. Call it every {@link #INTERVAL_NS}. Returns whether too many requests were
+   * delayed.
    *
    * @param eligibleCount the requests that could have become delayed in this interval. While none
    *     is admitted, only slow ones are left, and their share of the samples means nothing.
    */
-  void finishInterval(int slotCount, int eligibleCount, boolean isOverloaded) {
+  boolean finishInterval(int slotCount, int eligibleCount, boolean isShedding) {
+    boolean isCongested = false;
     double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.25 * peakSlotCount, 0.9 * limit));
     if (timelyCount + delayedCount > 0) {
       int sampleCount = Math.max(eligibleCount, timelyCount + delayedCount);
-      int unreportedCount =
-          Math.min(slowUnreportedCount, UNREPORTED_DELAYS_PER_REPORT * delayedCount);
-      double delayedShare = (double) (delayedCount + unreportedCount) / sampleCount;
+      double delayedShare = (double) delayedCount / sampleCount;
       // Without the standard error, chance alone would keep a low limit low.
-      if (delayedShare > TARGET_DELAYED_SHARE + 0.5 / Math.sqrt(sampleCount)) {
-        double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
+      if (delayedShare > targetDelayedShare + 0.5 / Math.sqrt(sampleCount)) {
+        double excess = (delayedShare - targetDelayedShare) / (1 - targetDelayedShare);
         streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
         intervalsSinceFall = 0;
+        isCongested = true;
         // Requests that were admitted before a fall say nothing about the limit after it.
         double concurrency = Math.min(delayedLimitSum / delayedCount, Math.max(1, peakSlotCount));
         limit = Math.min(limit, concurrency * Math.pow(2, excess * streak / MAX_FALL_STREAK));
-      } else if (delayedShare <= TARGET_DELAYED_SHARE) {
-        double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
+      } else if (delayedShare <= targetDelayedShare) {
+        double headroom = 1 - delayedShare / targetDelayedShare;
         streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
-        // Unexplained slowness may come from handlers, so it only limits the step.
-        if (slowUnreportedCount > TARGET_DELAYED_SHARE * sampleCount
-            || (isOverloaded && intervalsSinceFall < SLOW_RISE_INTERVAL_COUNT)) {
+        if (isShedding && intervalsSinceFall < SLOW_RISE_INTERVAL_COUNT) {
           streak = 1;
         }
         limit = limit * Math.pow(2, headroom * streak / MAX_RISE_STREAK) + ADDITIVE_INCREASE;
@@ -126,8 +116,8 @@ final class ConcurrencyLimit {
     intervalsSinceFall++;
     peakSlotCount = slotCount;
     timelyCount = 0;
-    slowUnreportedCount = 0;
     delayedCount = 0;
     delayedLimitSum = 0;
+    return isCongested;
   }
 }

@@ -8,12 +8,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
  * there raise throughput, because frames share packets. Event loop only.
  */
 final class DelayThreshold {
-  private static final int LATENCY_MULTIPLIER = 150;
+  private static final int LATENCY_MULTIPLIER = 40;
   private static final long MIN_NS = 20_000_000;
   private static final long MAX_NS = 250_000_000;
 
   private final LongArrayFIFOQueue startTimesNs = new LongArrayFIFOQueue();
+  private final long extraDelayNs;
   private long thresholdNs = MIN_NS;
+
+  DelayThreshold(long extraDelayNs) {
+    this.extraDelayNs = extraDelayNs;
+  }
 
   void updateValue(long networkLatencyNs, boolean isWarmingUp) {
     thresholdNs =
@@ -21,7 +26,7 @@ final class DelayThreshold {
   }
 
   boolean isExceeded(long ageNs) {
-    return ageNs >= thresholdNs;
+    return ageNs >= thresholdNs + extraDelayNs;
   }
 
   void recordStart(long nowNs) {

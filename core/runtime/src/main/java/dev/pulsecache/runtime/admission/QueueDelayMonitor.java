@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.admission;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Manager;
 
@@ -55,8 +56,8 @@ public final class QueueDelayMonitor {
   }
 
   /** Returns whether to shed even calls from other services, for which work was already spent. */
-  public boolean isOverloaded() {
-    return standingDelayNs > OVERLOAD_DELAY_NS;
+  public boolean isOverloaded(Criticality criticality) {
+    return standingDelayNs > OVERLOAD_DELAY_NS + Tolerance.of(criticality).extraDelayNs();
   }
 
   /**

@@ -10,13 +10,14 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the calls of one endpoint. Any thread counts hits. Only the event loop counts the rest, so
- * other threads may read slightly old values.
+ * Counts the calls of one endpoint. Any thread counts hits and early refusals. Only the event loop
+ * counts the rest, so other threads may read slightly old values.
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays within this class only.
 public final class CallCounters {
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder savedRunCount = new LongAdder();
+  private final LongAdder earlyRefusalCount = new LongAdder();
   private final long[] countsByStatus = new long[Status.values().length];
   private final long[] countsByReason = new long[UnsavedReason.values().length];
 
@@ -49,6 +50,11 @@ public final class CallCounters {
     }
   }
 
+  /** Counts a miss that was shed before it reached the event loop. */
+  public void recordEarlyRefusal() {
+    earlyRefusalCount.increment();
+  }
+
   public boolean hasCalls() {
     return Arrays.stream(countsByStatus).anyMatch(count -> count > 0) || getHitCount() > 0;
   }
@@ -58,7 +64,8 @@ public final class CallCounters {
   }
 
   public long getMissCount(Status status) {
-    return countsByStatus[status.ordinal()];
+    return countsByStatus[status.ordinal()]
+        + (status == Status.OVERLOADED ? earlyRefusalCount.sum() : 0);
   }
 
   /** Only the instance that computed a result knows its cause. */
@@ -67,6 +74,7 @@ public final class CallCounters {
   }
 
   public long getUnsavedCount(UnsavedReason reason) {
-    return countsByReason[reason.ordinal()];
+    return countsByReason[reason.ordinal()]
+        + (reason == UnsavedReason.ERROR ? earlyRefusalCount.sum() : 0);
   }
 }

@@ -5,32 +5,55 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.admission.AdmissionController;
+import dev.pulsecache.runtime.admission.EndpointQueue;
+import dev.pulsecache.runtime.admission.Permit;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.transport.IoLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that enters the cluster at this instance. Event loop only. */
 final class ClientRequest extends IncomingRequest implements AdmissionController.Request {
+  private final ClientOptions options;
   private final Dispatcher dispatcher;
 
   /** Cleared with the answer, because a handler that outlasts its deadline retains this request. */
   private Consumer<Outcome> responder;
 
-  private AdmissionController.@Nullable Permit permit;
+  private @Nullable Permit permit;
 
   ClientRequest(
       HostedEndpoint endpoint,
       Frame.Request frame,
       long arrivalNs,
+      ClientOptions options,
       Dispatcher dispatcher,
       Consumer<Outcome> responder) {
     super(endpoint, frame, arrivalNs);
+    this.options = options;
     this.dispatcher = dispatcher;
     this.responder = responder;
   }
 
+  /** Callable on any thread. The wait for {@code loop} counts as a wait for admission. */
+  void requestAdmission(IoLoop loop) {
+    EndpointQueue queue = endpoint.getAdmissionQueue(options);
+    queue.announceRequest();
+    if (loop.inEventLoop()) {
+      queue.admitRequest(this, arrivalNs, frame.timeoutNs());
+    } else {
+      loop.execute(() -> queue.admitRequest(this, arrivalNs, frame.timeoutNs()));
+    }
+  }
+
+  /** A write has its effect without a client. */
   @Override
-  public void startWork(AdmissionController.Permit grantedPermit) {
+  public boolean isAbandoned() {
+    return !endpoint.isWrite() && options.hasClosed().getAsBoolean();
+  }
+
+  @Override
+  public void startWork(Permit grantedPermit) {
     permit = grantedPermit;
     dispatcher.submit(this);
   }

@@ -84,6 +84,7 @@ public final class Dispatcher {
             registration,
             cacheSwitch.getMode(registration.endpoint().getName()),
             new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs),
+            admissionController,
             caller.createMemoryShare(),
             clock);
     caller.initializeFilter(endpoint.reuseFilter);
@@ -139,15 +140,17 @@ public final class Dispatcher {
     return endpoint.mode != CacheMode.OFF;
   }
 
-  /** Handles a local client's write, or a read for which {@link #findHit} returned null. */
+  /**
+   * Handles a local client's write, or a read for which {@link #findHit} returned null.
+   * Thread-safe.
+   */
   public void handleLocalRequest(
-      HostedEndpoint endpoint, Frame.Request frame, Consumer<Outcome> responder) {
-    long nowNs = clock.getMonotonicNs();
-    admissionController.admitRequest(
-        new ClientRequest(endpoint, frame, nowNs, this, responder),
-        endpoint.getName(),
-        nowNs,
-        frame.timeoutNs());
+      HostedEndpoint endpoint,
+      Frame.Request frame,
+      ClientOptions options,
+      Consumer<Outcome> responder) {
+    new ClientRequest(endpoint, frame, clock.getMonotonicNs(), options, this, responder)
+        .requestAdmission(services.loop());
   }
 
   void handleLinkRequest(InboundLinks.CallerLink link, Frame.Request frame) {

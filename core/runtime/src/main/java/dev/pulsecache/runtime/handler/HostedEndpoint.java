@@ -1,13 +1,17 @@
 package dev.pulsecache.runtime.handler;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.runtime.admission.AdmissionController;
+import dev.pulsecache.runtime.admission.EndpointQueue;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.CallCounters;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LatencyHistogram;
 import dev.pulsecache.runtime.call.ResponseBudget;
 import dev.pulsecache.runtime.call.ReuseFilter;
@@ -45,6 +49,7 @@ public final class HostedEndpoint {
   /** Null unless this is an {@link EmbeddedEndpoint}. */
   volatile EmbeddedEndpoint.@Nullable Options embeddedOptions;
 
+  private final AdmissionController admission;
   private final Clock clock;
   private final LongAdder applicationErrorCount = new LongAdder();
   private final LatencyHistogram missLatencies = new LatencyHistogram();
@@ -53,10 +58,12 @@ public final class HostedEndpoint {
       Registration<?, ?> registration,
       CacheMode mode,
       QueueDelayMonitor queueDelay,
+      AdmissionController admission,
       ResponseBudget.Share memoryShare,
       Clock clock) {
     this.memoryShare = memoryShare;
     this.clock = clock;
+    this.admission = admission;
     this.mode = mode;
     this.queueDelay = queueDelay;
     this.registration = registration;
@@ -98,6 +105,24 @@ public final class HostedEndpoint {
    */
   public CallKey createKey(byte[] body) {
     return new CallKey(getName(), registration.canonicalizeRequest(body));
+  }
+
+  /**
+   * Returns the refusal of a local client's miss or write that admission would refuse anyway, or
+   * null. It keeps the excess of an overload away from the main event loop.
+   */
+  public @Nullable Outcome findEarlyRefusal(ClientOptions options) {
+    if (!getAdmissionQueue(options).checkFull()) {
+      return null;
+    }
+    counters.recordEarlyRefusal();
+    return Failures.SHED;
+  }
+
+  EndpointQueue getAdmissionQueue(ClientOptions options) {
+    Criticality criticality = options.criticality();
+    return admission.getQueue(
+        getName(), criticality == null ? getEndpoint().getCriticality() : criticality);
   }
 
   public CallCounters getCounters() {

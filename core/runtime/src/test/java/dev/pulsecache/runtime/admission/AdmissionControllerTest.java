@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
@@ -25,7 +26,7 @@ class AdmissionControllerTest {
     }
   }
 
-  private record Completion(AdmissionController.Permit permit, long dueNs, Status status) {}
+  private record Completion(Permit permit, long dueNs, Status status) {}
 
   private final ManualClock clock = new ManualClock(0);
   private final String first = "front.first";
@@ -411,7 +412,7 @@ class AdmissionControllerTest {
     var request =
         new AdmissionController.Request() {
           @Override
-          public void startWork(AdmissionController.Permit permit) {
+          public void startWork(Permit permit) {
             startCount++;
             Behavior behavior = downstream.apply(endpoint);
             if (behavior.sourceId != NO_QUEUE) {
@@ -427,6 +428,8 @@ class AdmissionControllerTest {
             refusalCounts.merge(endpoint, 1, Integer::sum);
           }
         };
-    admission.admitRequest(request, endpoint, clock.nowNs, 5000 * MILLISECOND_NS);
+    EndpointQueue queue = admission.getQueue(endpoint, Criticality.NORMAL);
+    queue.announceRequest();
+    queue.admitRequest(request, clock.nowNs, 5000 * MILLISECOND_NS);
   }
 }

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
@@ -86,7 +87,7 @@ class AdmissionKnownIssuesTest {
     var request =
         new AdmissionController.Request() {
           @Override
-          public void startWork(AdmissionController.Permit permit) {
+          public void startWork(Permit permit) {
             if (isQueued) {
               permit.recordCongestion(CongestionSource.QUEUE);
             }
@@ -101,6 +102,8 @@ class AdmissionKnownIssuesTest {
             refusedEndpoints.add(endpoint);
           }
         };
-    admission.admitRequest(request, endpoint, clock.nowNs, 5000 * MILLISECOND_NS);
+    EndpointQueue queue = admission.getQueue(endpoint, Criticality.NORMAL);
+    queue.announceRequest();
+    queue.admitRequest(request, clock.nowNs, 5000 * MILLISECOND_NS);
   }
 }

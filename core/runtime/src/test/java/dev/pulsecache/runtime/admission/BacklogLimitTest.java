@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
@@ -140,7 +141,7 @@ class BacklogLimitTest {
     var request =
         new AdmissionController.Request() {
           @Override
-          public void startWork(AdmissionController.Permit permit) {
+          public void startWork(Permit permit) {
             double dueMs = (double) nowMs + latencyMs.getAsDouble();
             boolean isTimely = dueMs < (double) deadlineMs;
             completions.add(
@@ -158,6 +159,8 @@ class BacklogLimitTest {
             refusalCount++;
           }
         };
-    admission.admitRequest(request, "front.get", clock.nowNs, TIMEOUT_MS * MILLISECOND_NS);
+    EndpointQueue queue = admission.getQueue("front.get", Criticality.NORMAL);
+    queue.announceRequest();
+    queue.admitRequest(request, clock.nowNs, TIMEOUT_MS * MILLISECOND_NS);
   }
 }

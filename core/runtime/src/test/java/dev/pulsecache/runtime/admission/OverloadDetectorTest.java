@@ -9,13 +9,22 @@ class OverloadDetectorTest {
   private static final long TICK_NS = 20_000_000;
 
   @ParameterizedTest
-  @CsvSource({"1500, 0, false", "1500, -2, false", "500, 10, false", "1500, 10, true"})
-  void detectsOnlyALongQueueThatGrows(long waitMs, int growthPerTick, boolean isExpected) {
-    var detector = new OverloadDetector(0);
+  @CsvSource({
+    "1500, 0, true, false",
+    "1500, -2, true, false",
+    "500, 5, true, false",
+    "500, 10, true, true",
+    "1500, 10, true, true",
+    "1500, 10, false, false"
+  })
+  void detectsOnlyALongQueueThatGrowsDuringCongestion(
+      long waitMs, int growthPerTick, boolean isCongested, boolean isExpected) {
+    var detector = new OverloadDetector();
     for (int tick = 1; tick <= 200; tick++) {
-      detector.recordWait(waitMs * 1_000_000, 1000 + tick * growthPerTick, tick * TICK_NS);
+      detector.recordQueue(
+          waitMs * 1_000_000, 1000 + tick * growthPerTick, isCongested, tick * TICK_NS);
     }
 
-    assertThat(detector.isSustained(200 * TICK_NS)).isEqualTo(isExpected);
+    assertThat(detector.isShedding()).isEqualTo(isExpected);
   }
 }

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
@@ -21,7 +22,8 @@ class QueueDelayMonitorTest {
     var request =
         new Frame.Request(
             1, RequestKind.READ, new CallKey("leaf.get", new byte[0]), TIMEOUT_NS, null);
-    assertThat(monitor.isOverloaded() && monitor.isSheddable(request)).isEqualTo(isShedExpected);
+    assertThat(monitor.isOverloaded(Criticality.NORMAL) && monitor.isSheddable(request))
+        .isEqualTo(isShedExpected);
   }
 
   @ParameterizedTest
