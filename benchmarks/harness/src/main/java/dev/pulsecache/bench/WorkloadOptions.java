@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -55,6 +56,12 @@ public final class WorkloadOptions {
               + INSTANCES_PER_SHARD
               + " service instances, rounded up.")
   @Nullable Integer shardCount;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas of each shard, 3 or 5. Default: 5 with at least three zones, else 3.")
+  @Nullable Integer replicaCount;
 
   @Option(names = "--zones", paramLabel = "N", description = ZoneSettings.ZONES_DESCRIPTION)
   @Nullable String zones;
@@ -118,7 +125,9 @@ public final class WorkloadOptions {
         mode,
         codec,
         Objects.requireNonNullElse(shardCount, Math.ceilDiv(instanceCount, INSTANCES_PER_SHARD)),
-        zoneSettings.baseFile(),
+        replicaCount == null
+            ? zoneSettings.baseFile()
+            : zoneSettings.baseFile().withField("store", Map.of("replicas", replicaCount)),
         zoneSettings.roundTrip(),
         List.copyOf(jvmOptions));
   }

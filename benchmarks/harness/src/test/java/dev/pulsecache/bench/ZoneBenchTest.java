@@ -68,7 +68,7 @@ class ZoneBenchTest {
 
     assertThat(exitStatus).isZero();
     BenchReport report = BenchReport.readJson(jsonFile);
-    assertThat(report.processCount()).isEqualTo(3 * 3);
+    assertThat(report.processCount()).isEqualTo(2 * 3 + 5);
     assertThat(report.faults())
         .allMatch(FaultOutcome::injected)
         .flatMap(FaultOutcome::targets)

@@ -99,6 +99,7 @@ public final class ClusterFile {
       }
     }
     Map<String, Object> store = copyMapping(document.get("store"));
+    store.remove("replicas");
     store.put("shards", MembershipCodec.encodeShards(processes));
     Map<String, Object> copy = copyMapping(document);
     copy.put("services", services);

@@ -1,5 +1,7 @@
 package dev.pulsecache.config;
 
+import static dev.pulsecache.config.ShardConfig.MAX_REPLICA_COUNT;
+import static dev.pulsecache.config.ShardConfig.MIN_REPLICA_COUNT;
 import static dev.pulsecache.config.StoreConfig.MAX_SHARD_COUNT;
 
 import dev.pulsecache.config.StoreConfig.ShardCreation;
@@ -72,11 +74,32 @@ final class MembershipCodec {
     YamlNode recordNode = node.get("sync_record_directory");
     return new StoreConfig(
         shardCount,
+        decodeReplicaCount(node.get("replicas"), shards),
         initialNode.isPresent() ? initialNode.asInt(1, MAX_SHARD_COUNT) : shardCount,
         initialNode.isPresent(),
         shards,
         decodeCreation(node.get("allow_creation")),
         recordNode.isPresent() ? recordNode.asPath() : null);
+  }
+
+  private int decodeReplicaCount(YamlNode node, List<ShardConfig> shards) {
+    if (!shards.isEmpty()) {
+      if (node.isPresent()) {
+        node.reportError("expected either this count or a list in store.shards, found both");
+      }
+      return shards.getFirst().replicas().size();
+    }
+    int defaultCount =
+        zones.getZoneCount() >= MIN_REPLICA_COUNT ? MAX_REPLICA_COUNT : MIN_REPLICA_COUNT;
+    return node.orDefault(defaultCount).asScalar(MembershipCodec::parseReplicaCount, defaultCount);
+  }
+
+  private static int parseReplicaCount(String text) {
+    return switch (text) {
+      case "3" -> MIN_REPLICA_COUNT;
+      case "5" -> MAX_REPLICA_COUNT;
+      default -> throw new IllegalArgumentException("expected 3 or 5");
+    };
   }
 
   private static ShardCreation decodeCreation(YamlNode node) {
@@ -92,9 +115,9 @@ final class MembershipCodec {
       int index = shards.size();
       YamlNode replicasNode = shard.get("replicas").require();
       List<ReplicaConfig> replicas = replicasNode.asList(replica -> decodeReplica(index, replica));
-      if (replicas.size() != ShardConfig.REPLICA_COUNT) {
+      if (replicas.size() != MIN_REPLICA_COUNT && replicas.size() != MAX_REPLICA_COUNT) {
         replicasNode.reportError(
-            "expected " + ShardConfig.REPLICA_COUNT + " replicas, found " + replicas.size());
+            "expected 3 replicas, found " + replicas.size() + "; a shard may also have 5");
       }
       shards.add(new ShardConfig(index, replicas));
     }

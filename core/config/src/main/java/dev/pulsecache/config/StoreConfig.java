@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The replicated key-value store.
  *
  * @param shardCount zero if the cluster has no store
+ * @param replicaCount that of each shard that is not listed; the first shard's if they are listed
  * @param initialShardCount the count with which the store was created; it numbers the partitions
  * @param mayBeResharded whether the file states {@code initial_shards}, as it must for a reshard
  * @param shards empty if the file gives only a count; the local launcher replaces each count by a
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoreConfig(
     int shardCount,
+    int replicaCount,
     int initialShardCount,
     boolean mayBeResharded,
     List<ShardConfig> shards,

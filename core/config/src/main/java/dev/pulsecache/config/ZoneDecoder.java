@@ -33,6 +33,11 @@ final class ZoneDecoder {
     areNamesValid = node.isValid();
   }
 
+  /** Returns the number of zones that are declared, or that the processes have named so far. */
+  int getZoneCount() {
+    return names.size();
+  }
+
   /** Decodes the {@code zone} of a listed process. */
   @Nullable String decodeZone(YamlNode node) {
     if (!node.isPresent()) {

@@ -41,19 +41,23 @@ public record Zones(List<String> names) {
    * Returns the index of the replica that a shard lists at {@code position}. The first is the
    * preferred leader, so consecutive shards start in different zones.
    */
-  public int selectReplicaIndex(int shardIndex, int position) {
-    int leaderIndex = shardIndex % Math.clamp(names.size(), 1, ShardConfig.REPLICA_COUNT);
-    return (leaderIndex + position) % ShardConfig.REPLICA_COUNT;
+  public int selectReplicaIndex(int shardIndex, int position, int replicaCount) {
+    int leaderIndex = shardIndex % Math.clamp(names.size(), 1, replicaCount);
+    return (leaderIndex + position) % replicaCount;
   }
 
   /** Returns the zone that has a majority of a shard's replicas, if there are other zones. */
   public Optional<String> findMajorityZone(StoreConfig store, int shardIndex) {
     List<@Nullable String> replicaZones = new ArrayList<>();
-    for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
-      replicaZones.add(
-          store.shards().isEmpty()
-              ? selectZone(index)
-              : store.shards().get(shardIndex).replicas().get(index).zone());
+    if (store.shards().isEmpty()) {
+      IntStream.range(0, store.replicaCount())
+          .forEach(index -> replicaZones.add(selectZone(index)));
+    } else {
+      store
+          .shards()
+          .get(shardIndex)
+          .replicas()
+          .forEach(replica -> replicaZones.add(replica.zone()));
     }
     return names.stream()
         .filter(_ -> names.size() > 1)

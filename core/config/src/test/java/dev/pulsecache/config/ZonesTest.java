@@ -78,6 +78,16 @@ class ZonesTest {
   }
 
   @Test
+  void shardsHaveFiveReplicasByDefaultInThreeZones() {
+    assertThat(parseConfig("zones: 2").store().replicaCount()).isEqualTo(3);
+    assertThat(parseConfig("zones: 3").store().replicaCount()).isEqualTo(5);
+    assertThat(parseConfig("{zones: 3, store: {replicas: 3}}").store().replicaCount()).isEqualTo(3);
+    assertThat(parseConfig(LISTED).store().replicaCount()).isEqualTo(3);
+    assertThatThrownBy(() -> parseConfig("store: {replicas: 4}"))
+        .hasMessageContaining("store.replicas: expected 3 or 5");
+  }
+
+  @Test
   void onlyAnInstanceOfADnsServiceChoosesItsZone() {
     ClusterConfig config = parseConfig(LISTED);
 

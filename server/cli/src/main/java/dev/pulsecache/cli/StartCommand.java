@@ -17,7 +17,7 @@ final class StartCommand extends ClusterCommand {
     System.out.println(
         stoppedPeerIds.isEmpty()
             ? id + " is ready."
-            : "%s is running. To make it ready, also start %s."
+            : "%s is running, but not ready. Also start %s."
                 .formatted(id, String.join(" and ", stoppedPeerIds)));
   }
 }

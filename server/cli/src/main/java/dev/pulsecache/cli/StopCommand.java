@@ -1,8 +1,11 @@
 package dev.pulsecache.cli;
 
+import dev.pulsecache.launcher.local.LaunchException;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "stop", description = "Drains one process and stops it.")
@@ -10,8 +13,18 @@ final class StopCommand extends ClusterCommand {
   @Parameters(paramLabel = "ID", description = "A process id from pulse status.")
   private String id;
 
+  @Option(names = "--force", description = "Stop a replica even if its shard then has no majority.")
+  private boolean isForced;
+
   @Override
   void execute(LocalCluster cluster) throws IOException, InterruptedException {
+    if (!isForced) {
+      try {
+        cluster.checkStop(List.of(id));
+      } catch (LaunchException e) {
+        throw new IOException(e.getMessage() + ". Start the others first, or pass --force", e);
+      }
+    }
     cluster.stopProcess(id);
     System.out.println(id + " is stopped.");
   }

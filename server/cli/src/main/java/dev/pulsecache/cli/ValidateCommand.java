@@ -41,7 +41,7 @@ public class ValidateCommand implements Runnable {
     shardsByZone.forEach(
         (zone, shards) ->
             System.err.printf(
-                "Warning: %s: the zone %s has a majority of the replicas of the shards %s, so its loss stops them. Put each replica of a shard in another zone.%n",
+                "Warning: %s: the zone %s has a majority of the replicas of the shards %s, so its loss stops them. Spread the replicas of each shard over at least three zones.%n",
                 file, zone, shards));
   }
 }

@@ -40,7 +40,7 @@ public final class InitRoute {
             }
             return !commandId.isEmpty() && commandId.equals(creatorId.get());
           } catch (ExecutionException e) {
-            throw new ProblemException(503, "the replica does not reach both of its peers");
+            throw new ProblemException(503, "the replica does not reach all of its peers");
           }
         });
   }

@@ -121,6 +121,7 @@ record WarmUpCluster(VolatileLog log, ServiceNode client) {
         new StoreConfig(
             1,
             1,
+            1,
             /* mayBeResharded= */ false,
             List.of(new ShardConfig(0, List.of(replica))),
             StoreConfig.ShardCreation.NEVER,

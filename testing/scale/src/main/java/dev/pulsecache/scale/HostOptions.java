@@ -51,7 +51,7 @@ final class HostOptions {
 
   void checkOptions() {
     WorkloadOptions.checkRange("--speed-spread", speedSpread, 0, 0.9);
-    WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.REPLICA_COUNT, 65_536);
+    WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.MIN_REPLICA_COUNT, 65_536);
     WorkloadOptions.checkRange("--host-cores", coreCount, 1, 256);
     WorkloadOptions.checkRange("--packet-rate", packetsPerSecond, 100, 1e8);
     WorkloadOptions.checkRange("--host-speed", speedFactor, 0.01, 1000);
@@ -63,7 +63,8 @@ final class HostOptions {
         hostCount != null
             ? hostCount
             : Math.max(
-                Math.max(ShardConfig.REPLICA_COUNT, zoneCount), processCount / PROCESSES_PER_HOST);
+                Math.max(ShardConfig.MIN_REPLICA_COUNT, zoneCount),
+                processCount / PROCESSES_PER_HOST);
     List<HostCapacity> capacities = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       double speed =

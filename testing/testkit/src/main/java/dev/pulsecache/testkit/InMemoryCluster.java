@@ -233,7 +233,7 @@ final class InMemoryCluster implements AutoCloseable {
           name -> Map.of("instances", List.of(describeProcess(name + "-0"))));
     }
     List<?> members =
-        IntStream.range(0, ShardConfig.REPLICA_COUNT).mapToObj(this::describeReplica).toList();
+        IntStream.range(0, ShardConfig.MIN_REPLICA_COUNT).mapToObj(this::describeReplica).toList();
     return ClusterFile.of(
             Map.of(
                 "services",

@@ -55,7 +55,9 @@ public record WorkloadDeployment(
         .withField(
             "application", WorkloadApplication.createConfigSection(copy, workload.scale(), codec))
         .withField("services", services)
-        .withField("store", Map.of("shards", shardCount))
+        .withField(
+            "store",
+            Map.of("shards", shardCount, "replicas", baseFile.getConfig().store().replicaCount()))
         .withField("caching", mode != BenchmarkMode.OFF && mode != BenchmarkMode.TTL)
         .withField(
             "memory",

@@ -75,7 +75,7 @@ public final class RandomFaults {
   private Fault.Target drawStoreTarget() {
     if (workload.tables().isEmpty() || random.nextBoolean()) {
       return new Fault.StoreReplica(
-          random.nextInt(shardCount), random.nextInt(ShardConfig.REPLICA_COUNT));
+          random.nextInt(shardCount), random.nextInt(ShardConfig.MIN_REPLICA_COUNT));
     }
     TableSpec table = drawElement(workload.tables());
     return new Fault.RowLeader(

@@ -49,7 +49,7 @@ public final class Placement {
   private static final double MIN_DEDICATED_LOAD_SHARE = 0.8;
   private static final int HOSTS_PER_DEDICATED_HOST = 4;
 
-  private static final int MIN_SHARED_HOSTS_PER_ZONE = ShardConfig.REPLICA_COUNT;
+  private static final int MIN_SHARED_HOSTS_PER_ZONE = ShardConfig.MIN_REPLICA_COUNT;
 
   private final int firstPort;
   private final LoadEstimate estimate;
@@ -191,11 +191,14 @@ public final class Placement {
             maxCountPerHost);
       }
     }
+    int replicaCount = config.store().replicaCount();
     for (int shard = 0; shard < config.store().shardCount(); shard++) {
-      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
+      for (int index = 0; index < replicaCount; index++) {
         addMember(
             ProcessId.ofReplica(shard, index),
-            config.zones().selectZone(config.zones().selectReplicaIndex(shard, index)),
+            config
+                .zones()
+                .selectZone(config.zones().selectReplicaIndex(shard, index, replicaCount)),
             0);
       }
     }
@@ -239,22 +242,29 @@ public final class Placement {
   }
 
   private void placeReplicas(ClusterConfig config, List<String> hosts, Path dataDirectory) {
-    if (hosts.size() < ShardConfig.REPLICA_COUNT) {
+    int replicaCount = config.store().replicaCount();
+    int minHostCount = config.zones().isEmpty() ? replicaCount : ShardConfig.MIN_REPLICA_COUNT;
+    if (hosts.size() < minHostCount) {
       throw new InvalidInputException(
-          "expected at least "
-              + ShardConfig.REPLICA_COUNT
-              + " distinct store hosts, found "
-              + hosts);
+          "expected at least " + minHostCount + " distinct store hosts, found " + hosts);
     }
     for (int shard = 0; shard < config.store().shardCount(); shard++) {
       List<String> freeHosts = new ArrayList<>(hosts);
-      for (int position = 0; position < ShardConfig.REPLICA_COUNT; position++) {
-        String id = "store-" + shard + "-" + config.zones().selectReplicaIndex(shard, position);
+      for (int position = 0; position < replicaCount; position++) {
+        String id =
+            "store-"
+                + shard
+                + "-"
+                + config.zones().selectReplicaIndex(shard, position, replicaCount);
         Member replica = getMember(ProcessId.ofReplica(shard, position));
+        // A shard that survives the loss of a zone also survives that of the zone's only host.
+        boolean mayShareHost =
+            config.zones().getCount() >= ShardConfig.MIN_REPLICA_COUNT
+                && listHostsInZone(freeHosts, replica).isEmpty();
         String host =
             replica.zone == null
-                ? selectHostInTurn(hosts, shard, position)
-                : selectHostInZone(freeHosts, replica, id);
+                ? selectHostInTurn(hosts, shard, position, replicaCount)
+                : selectHostInZone(mayShareHost ? hosts : freeHosts, replica, id);
         freeHosts.remove(host);
         replica.load +=
             FAILOVER_RESERVE_SHARE * (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load);
@@ -272,12 +282,13 @@ public final class Placement {
     }
   }
 
-  private static String selectHostInTurn(List<String> hosts, int shard, int position) {
+  private static String selectHostInTurn(
+      List<String> hosts, int shard, int position, int replicaCount) {
     // The first replica is the preferred leader. Without the rotation, a host count that is a
     // multiple of the replica count would put every leader on the same third of the hosts.
-    int offset = shard * ShardConfig.REPLICA_COUNT;
-    int rotation = hosts.size() % ShardConfig.REPLICA_COUNT == 0 ? offset / hosts.size() : 0;
-    return hosts.get((offset + (position + rotation) % ShardConfig.REPLICA_COUNT) % hosts.size());
+    int offset = shard * replicaCount;
+    int rotation = hosts.size() % replicaCount == 0 ? offset / hosts.size() : 0;
+    return hosts.get((offset + (position + rotation) % replicaCount) % hosts.size());
   }
 
   private String selectHostInZone(List<String> freeHosts, Member replica, String id) {

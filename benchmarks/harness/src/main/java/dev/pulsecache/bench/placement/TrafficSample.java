@@ -170,7 +170,7 @@ final class TrafficSample extends SequentialExecutor {
         new CacheKey(leader, put.table().name(), key),
         put.value().evaluate(new Bindings(slots, this::drawRandom)));
     chargeCall(current, leader, 1);
-    for (int index = 1; index < ShardConfig.REPLICA_COUNT; index++) {
+    for (int index = 1; index < ShardConfig.MIN_REPLICA_COUNT; index++) {
       chargeCall(leader, ProcessId.ofReplica(leader.index(), index), 1);
     }
     return oldValue;

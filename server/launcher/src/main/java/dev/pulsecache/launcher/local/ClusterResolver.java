@@ -42,8 +42,7 @@ final class ClusterResolver {
     loadPreviousProcesses(config);
     List<ProcessConfig> processes = new ArrayList<>(config.getProcesses());
     processes.addAll(
-        createReplicas(
-            config.store().shards().size(), config.store().shardCount(), config.zones()));
+        createReplicas(config.store().shards().size(), config.store().shardCount(), config));
     for (ServiceConfig service : config.services().values()) {
       for (int index = 0; index < service.localInstanceCount(); index++) {
         processes.add(createInstance(service, index, config.zones()));
@@ -55,32 +54,36 @@ final class ClusterResolver {
   }
 
   /** A shard that was removed earlier returns with its replica ids and data directories. */
-  List<ReplicaConfig> createAddedReplicas(int firstShardIndex, int shardCount, Zones zones)
+  List<ReplicaConfig> createAddedReplicas(int firstShardIndex, int shardCount, ClusterConfig config)
       throws IOException {
+    Zones zones = config.zones();
     DataLocations locations = DataLocations.loadUnmoved(state);
     List<ReplicaConfig> replicas = new ArrayList<>();
     for (int shard = firstShardIndex; shard < shardCount; shard++) {
       List<String> ids = locations.listReplicaIds(shard);
-      if (ids.size() == ShardConfig.REPLICA_COUNT) {
+      if (ids.size() == ShardConfig.MIN_REPLICA_COUNT
+          || ids.size() == ShardConfig.MAX_REPLICA_COUNT) {
         for (int position = 0; position < ids.size(); position++) {
-          int index = zones.selectReplicaIndex(shard, position);
+          int index = zones.selectReplicaIndex(shard, position, ids.size());
           String id = ids.get(index);
           Path dataDirectory = requireNonNull(locations.findEntry(id)).paths().getLast();
           replicas.add(createReplica(id, shard, dataDirectory, zones.selectZone(index)));
         }
       } else {
-        replicas.addAll(createReplicas(shard, shard + 1, zones));
+        replicas.addAll(createReplicas(shard, shard + 1, config));
       }
     }
     return replicas;
   }
 
-  private List<ReplicaConfig> createReplicas(int firstShardIndex, int shardCount, Zones zones)
-      throws IOException {
+  private List<ReplicaConfig> createReplicas(
+      int firstShardIndex, int shardCount, ClusterConfig config) throws IOException {
+    Zones zones = config.zones();
+    int replicaCount = config.store().replicaCount();
     List<ReplicaConfig> replicas = new ArrayList<>();
     for (int shard = firstShardIndex; shard < shardCount; shard++) {
-      for (int position = 0; position < ShardConfig.REPLICA_COUNT; position++) {
-        int index = zones.selectReplicaIndex(shard, position);
+      for (int position = 0; position < replicaCount; position++) {
+        int index = zones.selectReplicaIndex(shard, position, replicaCount);
         String id = "store-" + shard + "-" + index;
         replicas.add(
             createReplica(

@@ -20,16 +20,16 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses to start a shard without its latest data. One replica may have any disk, because it
- * catches up from its peers. But replicas cannot detect that they are all empty, or that two are
+ * Refuses to start a shard without its latest data. A minority may have any disks, because it
+ * catches up from its peers. But replicas cannot detect that they are all empty, or that most are
  * old: to them, that is a valid shard.
  */
 final class DataCheck {
   /**
    * Why a replica's directory does not hold its latest data.
    *
-   * @param isEmpty whether the directory exists and has no data. The replicas themselves handle two
-   *     of those, and the operator's decision to run on the third disk.
+   * @param isEmpty whether the directory exists and has no data. The replicas themselves handle a
+   *     majority of those, and the operator's decision to run on the other disks.
    */
   private record Problem(ReplicaConfig replica, String description, boolean isEmpty) {}
 
@@ -80,7 +80,8 @@ final class DataCheck {
               .filter(Objects::nonNull)
               .toList();
       if (problems.size() == shard.replicas().size()
-          || (problems.size() > 1 && !problems.stream().allMatch(Problem::isEmpty))) {
+          || (problems.size() >= shard.getMajority()
+              && !problems.stream().allMatch(Problem::isEmpty))) {
         throw createRefusal(shard, problems);
       }
       problems.stream()
@@ -114,7 +115,7 @@ final class DataCheck {
     List<String> listedIds = shard.replicas().stream().map(ReplicaConfig::id).toList();
     if (!listedIds.containsAll(usedIds)) {
       throw new InvalidInputException(
-          "Shard %d lists the replicas %s, but its data in %s belongs to %s; list those, or choose another state directory"
+          "Shard %d lists the replicas %s, but its data in %s belongs to %s; list those, set store.replicas to their count, or choose another state directory"
               .formatted(shard.index(), listedIds, state.root(), usedIds));
     }
   }

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -231,7 +232,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Starts one process at its old addresses, unless it is running, and waits until it is ready. A
-   * replica with stopped peers cannot be, and is left running.
+   * replica that needs its stopped peers for that is left running.
    *
    * @return the ids of those peers
    */
@@ -306,6 +307,20 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** See {@link ShardMajority#checkStop}. */
+  public void checkStop(Collection<String> ids) throws IOException, InterruptedException {
+    if (DataLocations.listReplicas(config).stream()
+        .noneMatch(replica -> ids.contains(replica.id()))) {
+      return;
+    }
+    List<String> readyIds =
+        getStatus().stream()
+            .filter(ProcessStatus::ready)
+            .map(status -> status.process().id())
+            .toList();
+    ShardMajority.checkStop(config, ids, readyIds::contains);
   }
 
   /** Drains one process (SIGTERM) and waits until it has exited. */
@@ -395,7 +410,7 @@ public final class LocalCluster implements AutoCloseable {
         process -> process instanceof ReplicaConfig replica && replica.shardIndex() >= shardCount);
     processes.addAll(
         new ClusterResolver(state)
-            .createAddedReplicas(store.shardCount(), shardCount, file.getConfig().zones()));
+            .createAddedReplicas(store.shardCount(), shardCount, file.getConfig()));
     ClusterFile resized =
         file.withInitialShardCount(store.initialShardCount()).withProcesses(processes);
     resized.write(state.getClusterFile());

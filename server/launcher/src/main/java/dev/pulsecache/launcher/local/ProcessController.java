@@ -35,6 +35,9 @@ final class ProcessController {
   private static final int MAX_LOG_LINE_COUNT = 15;
 
   /** A running process, and the offset in its log file at which its output begins. */
+  /** Exceeds the time for which replicas that start together wait for all of their peers. */
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(20);
+
   private record Startup(ProcessConfig process, long logOffset) {}
 
   private final StateDirectory state;
@@ -73,7 +76,7 @@ final class ProcessController {
   }
 
   /**
-   * Starts one process and waits until it is ready, unless it is a replica with stopped peers.
+   * Starts one process and waits until it is ready, unless it needs its stopped peers for that.
    *
    * @return the ids of those peers, on any host
    */
@@ -88,7 +91,17 @@ final class ProcessController {
     }
     startAll(config, List.of(process), stoppedIds.isEmpty(), startPermits);
     stoppedIds.addAll(listStoppedPeerIds(config, process));
-    return stoppedIds;
+    boolean hasMajority = 2 * stoppedIds.size() <= listPeers(config, process).size();
+    return stoppedIds.isEmpty() || (hasMajority && waitForRejoin(process)) ? List.of() : stoppedIds;
+  }
+
+  /** Only the replica knows whether its disk lets it rejoin with a bare majority. */
+  private boolean waitForRejoin(ProcessConfig replica) throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    return waitForReport(
+            new Startup(replica, /* logOffset= */ 0),
+            report -> report.ready() || System.nanoTime() - startNs > REJOIN_TIMEOUT.toNanos())
+        .ready();
   }
 
   private void startAll(

@@ -79,7 +79,7 @@ public class LocalClusterTest {
       cluster.killProcess("store-0-1");
       cluster.killProcess("store-0-2");
 
-      assertThat(cluster.startProcess("store-0-1")).containsExactly("store-0-2");
+      assertThat(cluster.startProcess("store-0-1")).isEmpty();
       assertThat(cluster.startProcess("store-0-2")).isEmpty();
 
       await()
