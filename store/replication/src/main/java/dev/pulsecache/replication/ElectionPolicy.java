@@ -27,7 +27,7 @@ public final class ElectionPolicy {
   private static final int DELAY_TICKS = 3;
 
   /** A failover can cost more than a delay that lapses no lease, so that is tolerated this long. */
-  private static final int TOLERATED_SLOW_TICKS = 200;
+  private static final int TOLERATED_DELAY_TICKS = 40;
 
   private static final int QUORUM_TIMEOUT_TICKS = 12;
   private static final int STEP_DOWN_TICKS = 300;
@@ -44,6 +44,8 @@ public final class ElectionPolicy {
 
   /** A leader with this round trip cannot renew its leases in time. */
   private final int lapseDelayTicks;
+
+  private final int toleratedDelayTicks;
 
   private long tickCount;
   private long leaderTerm;
@@ -71,6 +73,7 @@ public final class ElectionPolicy {
     int extraLeaseMs = Math.clamp(leaseDuration.toMillis() - 2000, 0, 2000);
     baseTimeoutTicks = LEADER_TIMEOUT_TICKS + extraLeaseMs / 280;
     lapseDelayTicks = DELAY_TICKS + extraLeaseMs / 200;
+    toleratedDelayTicks = TOLERATED_DELAY_TICKS + extraLeaseMs * 8 / 100;
     peerIds.forEach(id -> peers.put(id, new PeerState()));
   }
 
@@ -83,7 +86,14 @@ public final class ElectionPolicy {
         isolatedTickCount++;
       }
       boolean isOnlyLeaderSlow = !isResponsive(leader) && formsMajority(this::isResponsive);
-      slowTickCount = isOnlyLeaderSlow ? slowTickCount + 1 : 0;
+      // If load delays the leader, it will delay the successor too, which then stays.
+      if (!isDelayed(leader)
+          || !formsMajority(this::isResponsive)
+          || (hasRecentTimeout() && isResponsive(leader))) {
+        slowTickCount = 0;
+      } else if (isOnlyLeaderSlow || formsMajority(peer -> !isDelayed(peer))) {
+        slowTickCount++;
+      }
       boolean isLapsing =
           isOnlyLeaderSlow && tickCount - leader.lastAnsweredPingTick >= lapseDelayTicks;
       lapsingTickCount = isLapsing ? lapsingTickCount + 1 : 0;
@@ -148,7 +158,7 @@ public final class ElectionPolicy {
   /** Returns whether to ask for and grant pre-votes while still following the leader. */
   public boolean isLeaderSlow() {
     return leader != null
-        && (lapsingTickCount >= getLeaderTimeoutTicks() || slowTickCount >= TOLERATED_SLOW_TICKS);
+        && (lapsingTickCount >= getLeaderTimeoutTicks() || slowTickCount >= toleratedDelayTicks);
   }
 
   /** Returns whether the leader is silent or slow at present, whatever the cause. */
@@ -175,6 +185,16 @@ public final class ElectionPolicy {
 
   private boolean isResponsive(PeerState peer) {
     return tickCount - peer.lastAnsweredPingTick < DELAY_TICKS;
+  }
+
+  /** Returns whether {@code peerId} has not answered a ping that is at least one tick old. */
+  public boolean isDelayed(String peerId) {
+    return tickCount - 1 > getPeer(peerId).lastAnsweredPingTick;
+  }
+
+  /** Call it only at the end of a tick. */
+  private boolean isDelayed(PeerState peer) {
+    return tickCount > peer.lastAnsweredPingTick;
   }
 
   /** Returns whether a silent or slow leader was replaced recently. */

@@ -33,8 +33,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * Locks and reads the data directory, creating it if necessary, and listens on the local member's
-   * address. The replica takes part in its group once it has heard from every other member. Blocks,
-   * so it must not be called on {@code loop}. {@code stateMachine} may be called before it returns.
+   * address. The replica takes part in its group once it has heard from enough other members.
+   * Blocks, so it must not be called on {@code loop}. {@code stateMachine} may be called before it
+   * returns.
    */
   static ReplicatedLog open(
       ReplicaSettings settings,
@@ -104,6 +105,26 @@ public interface ReplicatedLog extends AutoCloseable {
    * suitable for {@link #transferLeadership}. Empty unless this replica leads.
    */
   List<String> getReadyFollowerIds();
+
+  /**
+   * Returns, while this replica leads, a lower bound of the time since a leader of an earlier term
+   * began its last successful {@link #checkLeadership}. It is a sum of intervals on the monotonic
+   * clocks of two members.
+   */
+  default long getPredecessorSilenceNs() {
+    return 0;
+  }
+
+  /**
+   * Keeps this replica out of every leader's {@link #getReadyFollowerIds}. It still votes, and may
+   * win an election.
+   */
+  default void setTransferRefused(boolean isRefused) {}
+
+  /** Returns whether the round trip to {@code memberId} would get it replaced as a leader. */
+  default boolean isPeerDelayed(String memberId) {
+    return false;
+  }
 
   /** Makes this follower stand for election, because clients cannot reach the leader. */
   default void challengeLeader() {}

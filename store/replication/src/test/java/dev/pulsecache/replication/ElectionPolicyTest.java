@@ -31,9 +31,18 @@ class ElectionPolicyTest {
 
   @Test
   void replacesASlowLeaderOnlyIfTheOtherFollowerIsFast() {
-    assertThat(countTicksUntilElection(2, 0, 100)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(2, 0, 30)).isEqualTo(NEVER);
     assertThat(countTicksUntilElection(6, 6, 100)).isEqualTo(NEVER);
     assertThat(countTicksUntilElection(6, 0, 100)).isEqualTo(7);
+  }
+
+  @Test
+  void replacesADelayedLeaderLaterAndOnlyOnce() {
+    assertThat(countTicksUntilElection(1, 1, 100)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(1, 0, 100)).isEqualTo(41);
+    startTerm();
+
+    assertThat(countTicksUntilElection(1, 0, 500)).isEqualTo(NEVER);
   }
 
   @Test

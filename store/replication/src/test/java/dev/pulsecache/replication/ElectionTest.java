@@ -1,10 +1,12 @@
 package dev.pulsecache.replication;
 
 import static dev.pulsecache.replication.TestGroup.createWait;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,41 @@ class ElectionTest extends GroupTestBase {
 
       assertThat(group.waitForLeader().stateMachine.getLeadershipTerm()).isEqualTo(++term);
     }
+  }
+
+  @Test
+  void successorKnowsHowLongItsVotersHaveFollowedNoLeader() {
+    long startNs = System.nanoTime();
+    group.writeValues("second");
+    leader.pause();
+    group.isolateReplica(leader.id);
+
+    TestReplica successor = group.waitForLeader();
+
+    long silenceNs =
+        successor.callLog(log -> completedFuture(log.getPredecessorSilenceNs())).join();
+    assertThat(silenceNs).isBetween(group.leaderTimeout.toNanos() / 2, System.nanoTime() - startNs);
+  }
+
+  @Test
+  void followerThatRefusesATransferIsNotReady() {
+    List<String> followerIds = group.getIdsExcept(leader.id);
+
+    group
+        .getReplica(followerIds.getFirst())
+        .callLog(
+            log -> {
+              log.setTransferRefused(true);
+              return completedFuture(true);
+            })
+        .join();
+
+    TestGroup.waitUntil(
+        () ->
+            leader
+                .callLog(log -> completedFuture(log.getReadyFollowerIds()))
+                .join()
+                .equals(List.of(followerIds.getLast())));
   }
 
   @Test

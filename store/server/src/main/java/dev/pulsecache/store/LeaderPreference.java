@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -10,42 +11,71 @@ import java.util.concurrent.TimeUnit;
  * Decides when a leader hands over to its shard's first listed replica, so that the cluster file
  * can spread leaders over machines. A handover delays writes while every grant is reclaimed, so it
  * needs a stable target on another host or in another zone and a nearly empty cache, and is
- * rate-limited.
+ * rate-limited. A warm leader also waits until the target has run its {@link LeaderWarmUp}.
  */
 final class LeaderPreference {
   private static final int MAX_GRANT_COUNT = 1000;
   private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_INTERVAL_NS = TimeUnit.MINUTES.toNanos(2);
+  private static final long WARM_UP_NS = TimeUnit.SECONDS.toNanos(45);
 
-  private final String preferredId;
-  private final boolean isOnAnotherHost;
+  /** The shards of a zone that returns hand over a second apart, in this many groups. */
+  private static final int HANDOVER_GROUP_COUNT = 32;
+
+  private final ReplicaConfig local;
+  private ShardConfig shard;
+  private long firstReadyNs = Long.MAX_VALUE;
   private long nextHandoverNs;
 
   LeaderPreference(ShardConfig shard, ReplicaConfig local, long nowNs) {
-    ReplicaConfig preferred = shard.replicas().getFirst();
-    this.preferredId = preferred.id();
-    this.isOnAnotherHost =
-        !preferred.linkAddress().host().equals(local.linkAddress().host())
-            || !Objects.equals(preferred.zone(), local.zone());
+    this.shard = shard;
+    this.local = local;
     this.nextHandoverNs = nowNs + STABLE_NS;
   }
 
-  String getPreferredId() {
-    return preferredId;
+  void recordReady(long nowNs) {
+    firstReadyNs = Math.min(firstReadyNs, nowNs);
   }
 
+  void updateShard(ShardConfig newShard) {
+    shard = newShard;
+  }
+
+  String getPreferredId() {
+    return shard.replicas().getFirst().id();
+  }
+
+  /** Prefers another zone, because the replicas of one zone often drain together. */
   String chooseSuccessor(List<String> reachableIds) {
-    return reachableIds.isEmpty() || reachableIds.contains(preferredId)
-        ? preferredId
-        : reachableIds.getFirst();
+    List<String> remoteIds =
+        shard.replicas().stream()
+            .filter(replica -> !Objects.equals(replica.zone(), local.zone()))
+            .map(ReplicaConfig::id)
+            .filter(reachableIds::contains)
+            .toList();
+    List<String> candidateIds = remoteIds.isEmpty() ? reachableIds : remoteIds;
+    // The index spreads the shards that one zone has led over the other zones.
+    return candidateIds.isEmpty() || candidateIds.contains(getPreferredId())
+        ? getPreferredId()
+        : candidateIds.get(
+            Math.floorMod(HashCommon.murmurHash3(shard.index()), candidateIds.size()));
   }
 
   /** Call it on every tick. {@code readyFollowerIds} is empty on a follower. */
   boolean pollHandover(List<String> readyFollowerIds, long grantCount, long nowNs) {
-    if (!isOnAnotherHost
-        || grantCount > MAX_GRANT_COUNT
-        || !readyFollowerIds.contains(preferredId)) {
+    ReplicaConfig preferred = shard.replicas().getFirst();
+    boolean isOnAnotherHost =
+        !preferred.linkAddress().host().equals(local.linkAddress().host())
+            || !Objects.equals(preferred.zone(), local.zone());
+    if (!isOnAnotherHost || grantCount > MAX_GRANT_COUNT) {
       nextHandoverNs = Math.max(nextHandoverNs, nowNs + STABLE_NS);
+    }
+    if (!readyFollowerIds.contains(preferred.id())) {
+      long waitNs =
+          nowNs - WARM_UP_NS < firstReadyNs
+              ? STABLE_NS
+              : WARM_UP_NS + TimeUnit.SECONDS.toNanos(shard.index() % HANDOVER_GROUP_COUNT);
+      nextHandoverNs = Math.max(nextHandoverNs, nowNs + waitNs);
     }
     if (nowNs < nextHandoverNs) {
       return false;

@@ -2,8 +2,10 @@ package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.function.Predicate.not;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
@@ -50,6 +52,7 @@ final class Replica implements StateMachine {
   private @Nullable Long electedTerm;
   private long termValueVersion;
   private @Nullable Runnable onDrained;
+  private boolean isLeadershipDeclined;
 
   Replica(
       StoreContext context,
@@ -184,10 +187,22 @@ final class Replica implements StateMachine {
     continueDrain();
   }
 
+  void updateShard(ShardConfig shard) {
+    peers.updateMembers(shard.replicas());
+    preference.updateShard(shard);
+  }
+
   /** Hands over this and every later term. {@code listener} runs whenever none is left. */
   void beginDrain(Runnable listener) {
     onDrained = listener;
+    requireNonNull(log).setTransferRefused(true);
     continueDrain();
+  }
+
+  /** Unlike a drain, it is reversible, and keeps the term while no follower can take over. */
+  void setLeadershipDeclined(boolean isDeclined) {
+    isLeadershipDeclined = isDeclined;
+    requireNonNull(log).setTransferRefused(isDeclined || onDrained != null);
   }
 
   private void continueDrain() {
@@ -257,13 +272,19 @@ final class Replica implements StateMachine {
     }
     if (log.isReady()) {
       storedLayoutRows.clear();
+      preference.recordReady(nowNs);
     }
     List<String> reachableIds = peers.selectReachableIds(log.getReadyFollowerIds());
-    List<String> successorIds = log.hasRecentLeaderTimeout() ? List.of() : reachableIds;
+    List<String> successorIds =
+        log.hasRecentLeaderTimeout() || reachableIds.isEmpty()
+            ? List.of()
+            : reachableIds.stream().filter(not(log::isPeerDelayed)).toList();
     boolean isHandoverDue = preference.pollHandover(successorIds, grantCount, nowNs);
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
-      if (isHandoverDue || termValueVersion != context.classPath().getVersion()) {
+      if (isLeadershipDeclined && !reachableIds.isEmpty()) {
+        leaderTerm.beginHandover(preference.chooseSuccessor(reachableIds));
+      } else if (isHandoverDue || termValueVersion != context.classPath().getVersion()) {
         leaderTerm.beginHandover(preference.getPreferredId());
       }
     }
@@ -289,7 +310,7 @@ final class Replica implements StateMachine {
 
   /** See {@link ReplicatedLog#challengeLeader}. */
   void challengeLeader() {
-    if (log != null && onDrained == null) {
+    if (log != null && onDrained == null && !isLeadershipDeclined) {
       log.challengeLeader();
     }
   }

@@ -260,7 +260,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       return;
     }
     log.updateMembers(getMembers(config));
-    loop.execute(() -> peers.updateMembers(config.store().shards().get(shardIndex).replicas()));
+    loop.execute(() -> replica.updateShard(config.store().shards().get(shardIndex)));
   }
 
   /** Returns whether the replica has caught up, knows a leader and is not stopping or stalled. */
@@ -353,6 +353,14 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     return drained;
   }
 
+  /**
+   * Makes this replica hand over each term as soon as a follower can take it, and keeps other
+   * leaders from handing over to it. It still votes. Poll {@link #isLeader} for the effect.
+   */
+  public void setLeadershipDeclined(boolean isDeclined) {
+    loop.execute(() -> replica.setLeadershipDeclined(isDeclined));
+  }
+
   /** Returns a future that fails if the replica stops itself; the process should then exit. */
   public CompletableFuture<Void> getTermination() {
     return log.getTermination();
@@ -368,6 +376,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     meters.addGauge("store.leader", () -> isLeader() ? 1 : 0);
     meters.addGauge("store.rows", () -> replica.getState().rows.getRowCount());
     meters.addGauge("store.data.bytes", () -> replica.getState().rows.getDataBytes());
+    meters.addGauge("store.row.heap.bytes", () -> getUsage().rowBytes());
+    meters.addGauge("store.row.heap.limit.bytes", () -> RowTable.MAX_HEAP_BYTES);
     meters.addGauge("store.session.bytes", () -> replica.getState().sessions.getUsedBytes());
     meters.addGauge(
         "store.pending.write.bytes",

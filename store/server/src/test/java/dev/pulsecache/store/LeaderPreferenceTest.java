@@ -27,16 +27,26 @@ final class LeaderPreferenceTest {
     assertThat(listHandoverSeconds("host-b", 1001)).isEmpty();
   }
 
-  /** The preferred replica is on host-a, and is ready from second 10. */
+  @Test
+  void warmLeaderWaitsForTheWarmUpOfAReplicaThatReturns() {
+    assertThat(listHandoverSeconds("host-b", 0, 100)).startsWith(144);
+  }
+
   private static int[] listHandoverSeconds(String localHost, long grantCount) {
+    return listHandoverSeconds(localHost, grantCount, 10);
+  }
+
+  /** The preferred replica is on host-a. */
+  private static int[] listHandoverSeconds(String localHost, long grantCount, int readySecond) {
     ReplicaConfig local = createReplica("local", localHost);
     var shard = new ShardConfig(0, List.of(createReplica("first", "host-a"), local));
     var preference = new LeaderPreference(shard, local, 0);
+    preference.recordReady(0);
     return IntStream.range(0, 300)
         .filter(
             second ->
                 preference.pollHandover(
-                    second < 10 ? List.of() : List.of("first"),
+                    second < readySecond ? List.of() : List.of("first"),
                     grantCount,
                     TimeUnit.SECONDS.toNanos(second)))
         .toArray();

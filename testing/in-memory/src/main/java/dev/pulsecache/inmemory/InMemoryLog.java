@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
+import dev.pulsecache.replication.PredecessorSilence;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,8 @@ final class InMemoryLog implements ReplicatedLog {
   private final long tickIntervalNs;
   private final StateMachine stateMachine;
   private final ElectionPolicy policy;
+  private final PredecessorSilence silence;
+  private final Set<String> transferRefuserIds = new HashSet<>();
 
   /** The newest life of each member. It changes only between windows. */
   private final Map<String, InMemoryLog> replicasById;
@@ -68,6 +73,7 @@ final class InMemoryLog implements ReplicatedLog {
   private @Nullable Ballot ballot;
   private boolean isLeadershipReported;
   private boolean hasLed;
+  private boolean refusesTransfer;
 
   private int electionTimeoutFactor = 1;
   private long electionDeadlineNs;
@@ -84,6 +90,7 @@ final class InMemoryLog implements ReplicatedLog {
     this.replicasById = replicasById;
     this.process = process;
     this.stateMachine = stateMachine;
+    this.silence = new PredecessorSilence(process::getTimeNs);
     InMemoryLog previous = replicasById.get(id);
     if (previous != null) {
       term = previous.term;
@@ -111,7 +118,12 @@ final class InMemoryLog implements ReplicatedLog {
     }
     long tick = policy.advanceTick();
     for (String peerId : peerIds) {
-      sendMessage(peerId, peer -> peer.sendResponse(this, () -> policy.recordPong(peerId, tick)));
+      sendMessage(
+          peerId,
+          peer -> {
+            boolean isRefuser = peer.refusesTransfer;
+            peer.sendResponse(this, () -> handlePong(peerId, tick, isRefuser));
+          });
     }
     if (leadership != null && policy.shouldStepDown()) {
       becomeFollower();
@@ -123,6 +135,15 @@ final class InMemoryLog implements ReplicatedLog {
     } else if (policy.isLeaderSlow()
         || (leaderId == null && process.getTimeNs() >= electionDeadlineNs)) {
       startBallot(BallotType.PRE_VOTE);
+    }
+  }
+
+  private void handlePong(String peerId, long tick, boolean isRefuser) {
+    policy.recordPong(peerId, tick);
+    if (isRefuser) {
+      transferRefuserIds.add(peerId);
+    } else {
+      transferRefuserIds.remove(peerId);
     }
   }
 
@@ -189,6 +210,7 @@ final class InMemoryLog implements ReplicatedLog {
       stateMachine.onLeadershipStopped(term);
     }
     if (ended != null) {
+      silence.recordContact();
       ended.failRounds();
     }
   }
@@ -207,10 +229,12 @@ final class InMemoryLog implements ReplicatedLog {
           peerId,
           peer -> {
             boolean isGranted = peer.handleVoteRequest(type, id, candidateTerm, candidateLog);
+            long silenceNs = peer.silence.getLocalSilenceNs();
             peer.sendResponse(
                 this,
                 () -> {
-                  if (isGranted) {
+                  if (isGranted && started.equals(ballot)) {
+                    silence.recordVote(silenceNs);
                     handleVote(started);
                   }
                 });
@@ -290,6 +314,7 @@ final class InMemoryLog implements ReplicatedLog {
     }
     setLeader(senderId);
     policy.recordHeartbeat();
+    silence.recordContact();
     if (lastEntry.isBefore(leaderLog)) {
       lastEntry = leaderLog;
       process.loop.blockFor(process.simulation.costs.diskSyncNs());
@@ -377,7 +402,26 @@ final class InMemoryLog implements ReplicatedLog {
 
   @Override
   public List<String> getReadyFollowerIds() {
-    return leadership == null ? List.of() : peerIds.stream().filter(policy::isResponsive).toList();
+    return leadership == null
+        ? List.of()
+        : peerIds.stream()
+            .filter(id -> policy.isResponsive(id) && !transferRefuserIds.contains(id))
+            .toList();
+  }
+
+  @Override
+  public long getPredecessorSilenceNs() {
+    return silence.getSilenceNs();
+  }
+
+  @Override
+  public void setTransferRefused(boolean isRefused) {
+    refusesTransfer = isRefused;
+  }
+
+  @Override
+  public boolean isPeerDelayed(String memberId) {
+    return policy.isDelayed(memberId);
   }
 
   /** Replicas find each other by id, so addresses do not matter. */

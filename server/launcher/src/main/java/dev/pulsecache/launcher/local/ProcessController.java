@@ -34,10 +34,10 @@ final class ProcessController {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_LOG_LINE_COUNT = 15;
 
-  /** A running process, and the offset in its log file at which its output begins. */
   /** Exceeds the time for which replicas that start together wait for all of their peers. */
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(20);
 
+  /** A running process, and the offset in its log file at which its output begins. */
   private record Startup(ProcessConfig process, long logOffset) {}
 
   private final StateDirectory state;

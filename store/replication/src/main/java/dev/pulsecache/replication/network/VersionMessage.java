@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The first message of a connection, which is repeated whenever the sender's version rises.
  *
  * <p>A replica of {@link ClusterVersion#V1} accepts no other handshake and no other message type.
- * The message is therefore a pong with two more bytes. That replica ignores a pong that precedes
- * its peer's status.
+ * The message is therefore one of its pongs with two more bytes. That replica ignores a pong that
+ * precedes its peer's status.
  *
  * @param supportedVersion the latest version that both the sender and this process support
  */

@@ -27,6 +27,9 @@ final class ElectionTrigger {
   /** A response with it restarts MicroRaft's timeout, and acknowledges nothing. */
   private static final long UNUSED_SEQUENCE_NUMBER = -1;
 
+  /** Followers time out within a tick of each other. A longer preemption could block a majority. */
+  private static final int MAX_PREEMPTION_TICKS = 3;
+
   private final String localId;
   private final Supplier<RaftNodeImpl> node;
   private final TaskRunner runner;
@@ -34,8 +37,8 @@ final class ElectionTrigger {
   private final PeerNetwork network;
   private final ElectionPolicy policy;
 
-  /** Whether this replica may still answer one other candidate's pre-vote request with its own. */
-  private boolean mayPreempt;
+  /** The ticks for which this replica may still answer a pre-vote request with its own. */
+  private int preemptionTickCount;
 
   ElectionTrigger(
       String localId,
@@ -66,6 +69,7 @@ final class ElectionTrigger {
   }
 
   void handleTick() {
+    preemptionTickCount = Math.max(0, preemptionTickCount - 1);
     RaftNodeImpl raft = node.get();
     LeaderState leader = raft.state().leaderState();
     if (leader != null && policy.shouldStepDown()) {
@@ -80,7 +84,7 @@ final class ElectionTrigger {
     } else if (raft.getLeaderEndpoint() != null) {
       raft.leaderHeartbeatReceived();
       if (policy.isLeaderSlow()) {
-        mayPreempt = true;
+        preemptionTickCount = MAX_PREEMPTION_TICKS;
         raft.preCandidate();
       }
     }
@@ -148,7 +152,7 @@ final class ElectionTrigger {
    */
   private boolean tryPreempt(PreVoteRequest request) {
     RaftNodeImpl raft = node.get();
-    if (!mayPreempt || raft.state().preCandidateState() == null) {
+    if (preemptionTickCount == 0 || raft.state().preCandidateState() == null) {
       return false;
     }
     BaseLogEntry lastEntry = raft.state().log().lastLogOrSnapshotEntry();
@@ -159,7 +163,6 @@ final class ElectionTrigger {
             ? localId.compareTo(MemberEndpoint.getIdOf(request.getSender())) < 0
             : remote.isBefore(local);
     if (hasPriority) {
-      mayPreempt = false;
       raft.preCandidate();
     }
     return hasPriority;
@@ -168,7 +171,7 @@ final class ElectionTrigger {
   private void requestPreVotes() {
     RaftNodeImpl raft = node.get();
     if (raft.getStatus() != RaftNodeStatus.INITIAL && raft.state().role() == RaftRole.FOLLOWER) {
-      mayPreempt = true;
+      preemptionTickCount = MAX_PREEMPTION_TICKS;
       scheduler.expireHeartbeatTimeout();
       raft.leader(null);
       raft.runPreVote();

@@ -24,6 +24,7 @@ import java.util.List;
 /**
  * The wire format of {@link PeerMessage}: a type byte, then big-endian fields. The connection
  * implies the group and the sender. Decoding allocates only in proportion to the input's length.
+ * Replication version 4 neither sends nor reads the last field of a pong and of a vote response.
  */
 final class MessageCodec {
   /** An append request is cut after the entry that reaches this size; the rest is sent later. */
@@ -62,10 +63,22 @@ final class MessageCodec {
       case PeerMessage.Raft raft -> {
         FieldCodec.writeBytes(output.writeByte(RAFT).writeLong(raft.lastLogIndex()), raft.chunk());
         encodeRaftMessage(raft.message(), output);
+        if (raft.message() instanceof VoteResponse) {
+          output.writeLong(raft.silenceNs());
+        }
       }
       case PeerMessage.Ping(long tick) -> output.writeByte(PING).writeLong(tick);
-      case PeerMessage.Pong(long tick, long commitIndex, long syncedIndex) ->
-          output.writeByte(PONG).writeLong(tick).writeLong(commitIndex).writeLong(syncedIndex);
+      case PeerMessage.Pong(
+              long tick,
+              long commitIndex,
+              long syncedIndex,
+              boolean refusesTransfer) ->
+          output
+              .writeByte(PONG)
+              .writeLong(tick)
+              .writeLong(commitIndex)
+              .writeLong(syncedIndex)
+              .writeBoolean(refusesTransfer);
       case PeerMessage.StatusRequest(long round, ReplicaStatus status) ->
           status.encode(output.writeByte(STATUS_REQUEST).writeLong(round));
       case PeerMessage.StatusResponse(long round, ReplicaStatus status) ->
@@ -79,11 +92,17 @@ final class MessageCodec {
       case RAFT -> {
         long lastLogIndex = input.readLong();
         byte[] chunk = FieldCodec.readBytes(input);
+        RaftMessage message = decodeRaftMessage(new MemberEndpoint(senderId), chunk, input);
         yield new PeerMessage.Raft(
-            lastLogIndex, chunk, decodeRaftMessage(new MemberEndpoint(senderId), chunk, input));
+            lastLogIndex, chunk, message, input.isReadable() ? input.readLong() : 0);
       }
       case PING -> new PeerMessage.Ping(input.readLong());
-      case PONG -> new PeerMessage.Pong(input.readLong(), input.readLong(), input.readLong());
+      case PONG ->
+          new PeerMessage.Pong(
+              input.readLong(),
+              input.readLong(),
+              input.readLong(),
+              input.isReadable() && input.readBoolean());
       case STATUS_REQUEST ->
           new PeerMessage.StatusRequest(input.readLong(), ReplicaStatus.decode(senderId, input));
       case STATUS_RESPONSE ->

@@ -18,6 +18,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -71,6 +72,7 @@ public final class RaftReplica implements ReplicatedLog {
   /** Replaced only before it has started. */
   private volatile RaftNodeImpl node;
 
+  private boolean wasLeader;
   private boolean syncing;
   private int syncTickCount;
   private long commitIndexAtTick;
@@ -258,6 +260,21 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public long getPredecessorSilenceNs() {
+    return transport.getSilence().getSilenceNs();
+  }
+
+  @Override
+  public void setTransferRefused(boolean isRefused) {
+    transport.setTransferRefused(isRefused);
+  }
+
+  @Override
+  public boolean isPeerDelayed(String memberId) {
+    return policy.isDelayed(memberId);
+  }
+
+  @Override
   public boolean hasRecentLeaderTimeout() {
     return policy.hasRecentTimeout();
   }
@@ -384,7 +401,9 @@ public final class RaftReplica implements ReplicatedLog {
 
   private void handOverFromStalledDisk() {
     List<String> followerIds = getReadyFollowerIds();
-    if (!followerIds.isEmpty() && settings.getPeerIds().stream().allMatch(policy::isResponsive)) {
+    if (!followerIds.isEmpty()
+        && settings.getPeerIds().stream().filter(policy::isResponsive).count()
+            > settings.members().size() / 2) {
       syncTickCount = 0;
       logger.warn(
           "{} hands over its leadership, because a sync in {} has stalled",
@@ -433,6 +452,10 @@ public final class RaftReplica implements ReplicatedLog {
     if (report.getStatus() == RaftNodeStatus.TERMINATED) {
       runner.reportFailure(new IllegalStateException("The Raft node has terminated: " + report));
     }
+    if (wasLeader && report.getRole() != RaftRole.LEADER) {
+      transport.getSilence().recordContact();
+    }
+    wasLeader = report.getRole() == RaftRole.LEADER;
     policy.recordLeader(getLeaderId(), node.state().term());
     if (node.getLeaderEndpoint() != null) {
       scheduler.resetElectionTimeout(policy.getTimeoutFactor());
@@ -503,6 +526,7 @@ public final class RaftReplica implements ReplicatedLog {
   private boolean isFollowerReady(LeaderState leader, MemberEndpoint endpoint) {
     FollowerState follower = leader.getFollowerState(endpoint);
     return transport.isReachable(endpoint)
+        && !transport.isTransferRefusedBy(endpoint.id())
         && policy.isResponsive(MemberEndpoint.getIdOf(endpoint))
         && follower.matchIndex() >= Math.max(1, commitIndexAtTick);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ElectionPolicy;
+import dev.pulsecache.replication.PredecessorSilence;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.SnapshotFile;
@@ -12,6 +13,7 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -23,6 +25,7 @@ import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -44,7 +47,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private static final byte[] NO_CHUNK = {};
   private static final int MAX_REQUEST_INTERVAL_TICKS = 3;
 
-  /** What this replica, as leader, last sent to a peer. */
+  /** What this replica, as leader, last exchanged with a peer. */
   private static final class SendState {
     long requestTick;
     long chunkSequenceNumber;
@@ -52,6 +55,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
     /** From the first chunk of a snapshot until the peer has the later entries too. */
     boolean isCatchingUp;
+
+    boolean refusesTransfer;
   }
 
   private final Supplier<RaftNodeImpl> node;
@@ -68,6 +73,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final ElectionTrigger elections;
   private final FollowerLag lag = new FollowerLag();
   private final Map<String, SendState> sendStates = new HashMap<>();
+  private final PredecessorSilence silence = new PredecessorSilence(System::nanoTime);
+  private boolean refusesTransfer;
 
   RaftTransport(
       ReplicaSettings settings,
@@ -101,6 +108,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             storage,
             this::sendMessage,
             network::formatMembers,
+            silence::recordContact,
             dataReset);
     elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network, policy);
     settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
@@ -117,6 +125,18 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   /** See {@link FollowerLag}. Thread-safe. */
   boolean isCaughtUp() {
     return lag.isCaughtUp();
+  }
+
+  PredecessorSilence getSilence() {
+    return silence;
+  }
+
+  void setTransferRefused(boolean isRefused) {
+    refusesTransfer = isRefused;
+  }
+
+  boolean isTransferRefusedBy(String peerId) {
+    return getSendState(peerId).refusesTransfer;
   }
 
   void challengeLeader() {
@@ -258,7 +278,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
                 when !gate.getRegistration().isCurrent(peerId) -> {}
             case PeerMessage.Ping(long tick) -> answerPing(peerId, tick);
             case PeerMessage.Pong pong -> handlePong(peerId, pong);
-            case PeerMessage.Raft raft -> handleRaftMessage(raft.message(), raft.lastLogIndex());
+            case PeerMessage.Raft raft -> handleRaftMessage(raft);
             case PeerMessage.StatusRequest request -> gate.handleStatusRequest(peerId, request);
             case PeerMessage.StatusResponse response -> gate.handleStatusResponse(peerId, response);
           }
@@ -270,12 +290,14 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     if (node.get().getStatus() != RaftNodeStatus.INITIAL) {
       sendMessage(
           peerId,
-          new PeerMessage.Pong(tick, node.get().state().commitIndex(), storage.getSyncedIndex()));
+          new PeerMessage.Pong(
+              tick, node.get().state().commitIndex(), storage.getSyncedIndex(), refusesTransfer));
     }
   }
 
   private void handlePong(String peerId, PeerMessage.Pong pong) {
     policy.recordPong(peerId, pong.tick());
+    getSendState(peerId).refusesTransfer = pong.refusesTransfer();
     storage.recordPeerIndex(peerId, Math.min(pong.commitIndex(), pong.syncedIndex()));
     if (new MemberEndpoint(peerId).equals(node.get().getLeaderEndpoint())) {
       lag.recordLeaderPong(pong.tick(), pong.commitIndex());
@@ -283,12 +305,23 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
   }
 
-  private void handleRaftMessage(RaftMessage message, long senderLastIndex) throws IOException {
+  private void handleRaftMessage(PeerMessage.Raft envelope) throws IOException {
+    RaftMessage message = envelope.message();
+    long senderLastIndex = envelope.lastLogIndex();
     policy.recordMessage(MemberEndpoint.getIdOf(message.getSender()));
     if (!gate.isAllowed(message) || (gate.isRecovered() && !elections.admitMessage(message))) {
       return;
     }
     RaftNodeImpl raft = node.get();
+    boolean isFromLeader =
+        message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest;
+    if (isFromLeader && message.getTerm() >= raft.state().term()) {
+      silence.recordContact();
+    } else if (message instanceof VoteResponse vote
+        && vote.isGranted()
+        && raft.state().role() == RaftRole.CANDIDATE) {
+      silence.recordVote(envelope.silenceNs());
+    }
     FollowerState follower =
         message.getTerm() == raft.state().term() ? findFollower(message.getSender()) : null;
     if (follower != null && message instanceof InstallSnapshotResponse response) {
@@ -305,7 +338,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     } else {
       raft.handle(message);
     }
-    if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
+    if (isFromLeader) {
       elections.recordHeartbeat(MemberEndpoint.getIdOf(message.getSender()));
     }
     if (message instanceof InstallSnapshotRequest request
@@ -411,7 +444,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   private void sendRaftMessage(String peerId, RaftMessage message, byte[] chunk) {
-    sendMessage(peerId, new PeerMessage.Raft(getLastLogIndex(), chunk, message));
+    long silenceNs = message instanceof VoteResponse ? silence.getLocalSilenceNs() : 0;
+    sendMessage(peerId, new PeerMessage.Raft(getLastLogIndex(), chunk, message, silenceNs));
   }
 
   private void sendMessage(String peerId, PeerMessage message) {

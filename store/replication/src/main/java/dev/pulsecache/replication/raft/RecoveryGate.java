@@ -51,6 +51,7 @@ final class RecoveryGate {
   private final List<String> peerIds;
   private final BiConsumer<String, PeerMessage> sender;
   private final Supplier<String> members;
+  private final Runnable joinListener;
   private final Recovery recovery;
   private final SyncRecord.Comparison syncRecord;
   private final boolean hasProof;
@@ -81,6 +82,7 @@ final class RecoveryGate {
       RaftStorage storage,
       BiConsumer<String, PeerMessage> sender,
       Supplier<String> members,
+      Runnable joinListener,
       TaskRunner.Task dataReset)
       throws IOException {
     this.localId = settings.localId();
@@ -91,6 +93,7 @@ final class RecoveryGate {
     this.peerIds = settings.getPeerIds();
     this.sender = sender;
     this.members = members;
+    this.joinListener = joinListener;
     this.dataReset = dataReset;
     Path recordFile = settings.syncRecordFile();
     syncRecord =
@@ -394,6 +397,7 @@ final class RecoveryGate {
       // A vote for itself, which it never counts, keeps the replica from voting again in this term.
       state.grantVote(term, state.localEndpoint());
     }
+    joinListener.run();
     node.get().start().join();
   }
 

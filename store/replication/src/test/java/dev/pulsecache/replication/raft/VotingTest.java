@@ -169,9 +169,9 @@ class VotingTest {
                     LogTail.EMPTY,
                     PeerIndexes.EMPTY,
                     /* proven= */ true)));
-      } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
+      } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response, _)) {
         votes.get(response.getTerm()).complete(response.isGranted());
-      } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request)) {
+      } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request, _)) {
         lastPreVoteTerm = request.getTerm();
         if (request.getTerm() < preVoteRefusalTerm) {
           sendMessage(
@@ -182,7 +182,8 @@ class VotingTest {
                       .createPreVoteResponseBuilder()
                       .setTerm(preVoteRefusalTerm)
                       .setGranted(false)
-                      .build()));
+                      .build(),
+                  /* silenceNs= */ 0));
         }
       }
     }
@@ -197,7 +198,8 @@ class VotingTest {
                 .setLastLogTerm(lastEntry.term())
                 .setLastLogIndex(lastEntry.index())
                 .build();
-        sendMessage(new PeerMessage.Raft(lastEntry.index(), new byte[0], request));
+        sendMessage(
+            new PeerMessage.Raft(lastEntry.index(), new byte[0], request, /* silenceNs= */ 0));
       }
     }
 
