@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>pulse-sidecar</artifactId>
-  <description>Caching for HTTP services in any language</description>
+  <description>Caching for HTTP and gRPC services in any language</description>
 
   <dependencies>
     <dependency>
@@ -21,6 +21,10 @@
       <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-postgres</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http2</artifactId>
     </dependency>
     <dependency>
       <groupId>com.zaxxer</groupId>

@@ -64,7 +64,7 @@ final class Allowlists {
         || JacksonTypes.isJacksonClass(type)
         || (isJdkClass && (type.isInterface() || type.isEnum()))) {
       return true;
-    } else if (getAllowlist(profile).containsClass(type.getName())) {
+    } else if (getAllowlist(profile).containsClass(type)) {
       // Libraries know that Date's default constructor reads the clock, and do not call it.
       return !isJdkClass || type == Date.class || !hasUnlistedDefaultConstructor(profile, type);
     }

@@ -142,6 +142,22 @@ public final class CheckedRun {
     applyEntryPoint(entryPoint, policy.inspectEntryPoint(entryPoint, listener::isTracked));
   }
 
+  /** Checks a framework's object that holds the application's handler and its interceptors. */
+  public void checkFrameworkHandler(Object handler) {
+    CodePolicy.Defect defect = checkValue(handler);
+    if (defect == null) {
+      return;
+    }
+    String name = ApplicationCode.getSourceClassName(defect.type());
+    String message =
+        "Its service or one of its interceptors is or %s. %s"
+            .formatted(defect.describe(), policy.profile.describeDeclaration(name + ".*"));
+    reportViolation(
+        defect.call() != null
+            ? defect.call()
+            : new Violation(Violation.Kind.UNCHECKED_CODE, name, message, defect.type()));
+  }
+
   void applyEntryPoint(Object entryPoint, Inspection inspection) {
     CodePolicy.Defect defect = applyInspection(inspection);
     if (defect != null) {

@@ -57,6 +57,9 @@ final class ClassInstrumenter implements ClassFileTransformer {
               ClassFile.StackMapsOption.DROP_STACK_MAPS,
               ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
       ClassModel model = classFile.parse(bytes);
+      if (GeneratedCode.isGenerated(model)) {
+        return null;
+      }
       checkSupported(model, loader);
       List<MethodReference> references = MethodReference.listReferences(model);
       byte[] instrumented = insertHooks(classFile, model, references);

@@ -115,7 +115,7 @@ final class ValueInspector {
       recordDefect(new Defect(value.getClass(), null)); // The type of one of its fields is missing.
     }
     // Spring's beans are mutable, and are serialized only by mistake.
-    return policy.profile == Profile.JAVA_HANDLER
+    return policy.profile != Profile.SPRING
         ? new Inspection(defect, hasMapper, mutableClass)
         : new Inspection(defect, /* hasMapper= */ false, null);
   }
@@ -149,7 +149,7 @@ final class ValueInspector {
       return true;
     }
     if (IS_CHECKED_ON_READ.get(type)) {
-      if (mutableClass == null && policy.profile == Profile.JAVA_HANDLER) {
+      if (mutableClass == null && policy.profile != Profile.SPRING) {
         mutableClass = policy.sharedValues.findMutableClass(part, _ -> false);
       }
       return true;
@@ -237,7 +237,7 @@ final class ValueInspector {
     configuration.lambdas.forEach(this::visitValue);
     configuration.unlistedSettings.forEach(this::checkSetting);
     // A Java handler's run may not have a mapper together with any mutable shared object.
-    if (policy.profile != Profile.JAVA_HANDLER) {
+    if (policy.profile == Profile.SPRING) {
       configuration.visibilitySettings.forEach(this::checkSetting);
     }
   }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * requests' context header, and only such a response or a connection's first is delivered. A write,
  * which cannot be repeated, and a repeated read take a new connection.
  */
-public final class ApplicationClient {
+public final class ApplicationClient implements ApplicationConnections {
   public static final int MAX_BODY_BYTES =
       WireLimits.MAX_PAYLOAD_BYTES - 2 * ConnectionPool.MAX_HEADER_BYTES;
 
@@ -128,6 +128,7 @@ public final class ApplicationClient {
   }
 
   /** Sends {@code OPTIONS *}, and returns whether the application reacts before the timeout. */
+  @Override
   public CompletableFuture<Boolean> sendPing() {
     var exchange = new Exchange(PING, /* isRepeatable= */ true);
     startExchange(exchange);
@@ -150,17 +151,18 @@ public final class ApplicationClient {
     }
   }
 
-  /** Returns for how long the application has had requests and answered none. */
+  @Override
   public long getSilenceNs() {
     return exchanges.isEmpty() ? 0 : System.nanoTime() - lastProgressNs;
   }
 
-  /** Makes later requests use new connections. Requests in progress continue. */
+  @Override
   public void retireConnections() {
     pool.retireConnections();
     singleUsePool.retireConnections();
   }
 
+  @Override
   public void close() {
     isClosed = true;
     timer.cancel();

@@ -10,7 +10,6 @@ import dev.pulsecache.transport.IoLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponse;
 import java.net.ProtocolException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -47,26 +46,19 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
 
   private FullHttpResponse fetchResponse(
       RequestContext context, HttpMessage request, ApplicationClient.Exchange exchange) {
-    loop.execute(
-        () -> {
-          String token = contexts.openContext(context);
-          String headerLines =
-              context.forwardsTracingHeaders
-                  ? Messages.decodeTraceContext(
-                      context.handlerContext.getTraceContext(), request.getMethod())
-                  : "";
-          var _ =
-              exchange.response.whenComplete(
-                  (_, _) -> {
-                    contexts.closeContext(token);
-                    context.handlerContext.resumeHandler();
-                  });
-          client.sendRequest(exchange, token, headerLines);
-        });
-    // Unlike a future's join, this resumes on the event loop, with no thread hand-off.
-    while (!context.isClosed) {
-      LockSupport.park(this);
-    }
+    var _ =
+        contexts.awaitResponse(
+            loop,
+            context,
+            token -> {
+              String headerLines =
+                  context.forwardsTracingHeaders
+                      ? Messages.decodeTraceContext(
+                          context.handlerContext.getTraceContext(), request.getMethod())
+                      : "";
+              client.sendRequest(exchange, token, headerLines);
+              return exchange.response;
+            });
     if (context.allowsWrites && exchange.wasSent) {
       context.handlerContext.markUncacheable(); // A failure from here on has an unknown outcome.
     }

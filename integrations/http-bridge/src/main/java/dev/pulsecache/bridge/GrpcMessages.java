@@ -91,11 +91,11 @@ public final class GrpcMessages {
    *
    * @throws IllegalArgumentException if HTTP prohibits a character of {@code fields}
    */
-  public static HttpMessage createResponse(int httpStatusCode, Fields fields, ByteBuffer... body) {
+  public static HttpMessage createResponse(Fields fields, ByteBuffer... body) {
     List<Map.Entry<String, String>> lines = new ArrayList<>();
     addResponseLines(lines, "", fields.headers());
     addResponseLines(lines, TRAILER_PREFIX, fields.trailers());
-    return HttpMessage.createResponse(httpStatusCode, lines, body);
+    return HttpMessage.createResponse(200, lines, body);
   }
 
   private static void addResponseLines(
@@ -104,7 +104,9 @@ public final class GrpcMessages {
       List<Map.Entry<String, String>> entries) {
     for (Map.Entry<String, String> entry : entries) {
       String name = entry.getKey();
-      if (!Messages.isHopOrTracingHeader(name)
+      if (name.equals(MESSAGE_TRAILER)) { // HTTP/1.1 permits no leading space.
+        lines.add(Map.entry(prefix + name, entry.getValue().replaceFirst("^ ", "%20")));
+      } else if (!Messages.isHopOrTracingHeader(name)
           && !name.equals("date")
           && !name.equals(BINARY_TRACING_HEADER)
           && !name.equalsIgnoreCase(Freshness.EXPIRY_HEADER)) {

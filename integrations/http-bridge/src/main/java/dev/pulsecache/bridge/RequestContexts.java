@@ -1,15 +1,21 @@
 package dev.pulsecache.bridge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.IntegrationContext;
+import dev.pulsecache.transport.IoLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +83,33 @@ public final class RequestContexts {
     }
   }
 
-  /** Returns the token of {@code context}. */
-  String openContext(RequestContext context) {
+  /**
+   * Runs {@code sender} on the event loop with the token of {@code context}, and returns its future
+   * once that is done and the token has expired. Call it on the handler's thread.
+   */
+  public <T> CompletableFuture<T> awaitResponse(
+      IoLoop loop, RequestContext context, Function<String, CompletableFuture<T>> sender) {
+    var response = new AtomicReference<CompletableFuture<T>>();
+    loop.execute(
+        () -> {
+          String token = openContext(context);
+          CompletableFuture<T> sent = CompletableFuture.completedFuture(token).thenCompose(sender);
+          response.set(sent);
+          var _ =
+              sent.whenComplete(
+                  (_, _) -> {
+                    closeContext(token);
+                    context.handlerContext.resumeHandler();
+                  });
+        });
+    // Unlike a future's join, this resumes on the event loop, with no thread hand-off.
+    while (!context.isClosed) {
+      LockSupport.park(this);
+    }
+    return requireNonNull(response.get());
+  }
+
+  private String openContext(RequestContext context) {
     String token = tokenPrefix + nextSequence++;
     context.hasToken = true;
     contextsByToken.put(token, context);
@@ -98,7 +129,7 @@ public final class RequestContexts {
     return context;
   }
 
-  void closeContext(String token) {
+  private void closeContext(String token) {
     RequestContext context = getContext(token);
     contextsByToken.remove(token);
     if (context.pendingOperationCount > 0 || !context.unconfirmedSessions.isEmpty()) {

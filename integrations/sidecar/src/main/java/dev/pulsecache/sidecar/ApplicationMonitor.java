@@ -1,7 +1,9 @@
 package dev.pulsecache.sidecar;
 
-import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.bridge.ApplicationConnections;
+import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.integration.ApplicationDownException;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,7 +25,7 @@ final class ApplicationMonitor implements AutoCloseable {
 
   private final IoLoop.Timer timer;
   private final ServiceNode node;
-  private final ApplicationClient client;
+  private final ApplicationConnections client;
   private final InetSocketAddress address;
   private final SocketTable sockets;
 
@@ -36,7 +38,7 @@ final class ApplicationMonitor implements AutoCloseable {
   ApplicationMonitor(
       IoLoop loop,
       ServiceNode node,
-      ApplicationClient client,
+      ApplicationConnections client,
       SocketTable sockets,
       InetSocketAddress address)
       throws IOException {
@@ -55,6 +57,18 @@ final class ApplicationMonitor implements AutoCloseable {
   /** Returns false while the application answers neither requests nor a ping. */
   boolean isResponsive() {
     return isResponsive;
+  }
+
+  /** Refuses a request that would only wait, if another instance of the service can take it. */
+  void checkResponsive(String serviceName) {
+    if (!isResponsive && hasOtherInstances(serviceName)) {
+      throw new ApplicationDownException();
+    }
+  }
+
+  boolean hasOtherInstances(String serviceName) {
+    ServiceConfig service = node.getConfig().services().get(serviceName);
+    return service != null && (service.dns() != null || service.instances().size() > 1);
   }
 
   @Override

@@ -12,7 +12,8 @@ final class CredentialHeaders {
               + "|if-(match|none-match|modified-since|unmodified-since|range)|range"
               + "|cache-control|pragma|content-type|priority|dnt|upgrade-insecure-requests"
               + "|sec-(ch-.*|fetch-.*|gpc|purpose)|x-requested-with|via|forwarded|x-real-ip"
-              + "|x-forwarded-(for|host|port|prefix|proto|scheme|server)|x-envoy-.*");
+              + "|x-forwarded-(for|host|port|prefix|proto|scheme|server)|x-envoy-.*"
+              + "|grpc-(accept-)?encoding");
 
   private CredentialHeaders() {}
 

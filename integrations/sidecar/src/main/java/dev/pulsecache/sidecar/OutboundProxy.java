@@ -2,13 +2,11 @@ package dev.pulsecache.sidecar;
 
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.Messages;
-import dev.pulsecache.bridge.RequestContexts;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
-import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.handler.codec.http.HttpMethod;
@@ -27,18 +25,12 @@ import tools.jackson.core.JacksonException;
 record OutboundProxy(
     IoLoop loop,
     int port,
-    ServiceNode node,
-    RequestContexts contexts,
-    boolean allowMissingContext,
-    @Nullable ProxyUsers users,
+    ContextResolver resolver,
     ApplicationVersion version,
     ServiceCalls services,
     StoreOperations store,
     @Nullable PostgresOperations postgres) {
   private static final Logger logger = LoggerFactory.getLogger(OutboundProxy.class);
-
-  /** The context of work that belongs to no request. */
-  private static final String DETACHED_TOKEN = "none";
 
   private static final String VERSION_PREFIX = "/version/";
 
@@ -64,8 +56,9 @@ record OutboundProxy(
     if (!exchange.getRequest().method().equals(HttpMethod.PUT)) {
       throw new ProblemException(405, "/version/V accepts PUT").withHeader("Allow", "PUT");
     }
+    ProxyUsers users = resolver.users();
     if (users != null) {
-      users.checkClient(exchange, /* permitsStartingApplication= */ true);
+      users.checkClient(exchange.getClientAddress(), /* permitsStartingApplication= */ true);
     }
     RequestTarget target = RequestTarget.parse(uri);
     if (!target.parameters().isEmpty()) {
@@ -91,7 +84,7 @@ record OutboundProxy(
     try {
       context = resolveContext(exchange, token);
     } catch (ProblemException refusal) {
-      contexts.markAllUncacheable(); // The application may answer with a fallback.
+      resolver.contexts().markAllUncacheable(); // The application may answer with a fallback.
       throw refusal;
     }
     context.hasInput = true;
@@ -103,7 +96,7 @@ record OutboundProxy(
                 (response, failure) -> {
                   context.pendingOperationCount--;
                   if (token == null) {
-                    contexts.markAllUncacheable();
+                    resolver.contexts().markAllUncacheable();
                   }
                   if (failure != null || exchange.hasClientClosed()) {
                     context.markFailed();
@@ -121,22 +114,11 @@ record OutboundProxy(
     if (exchange.getRequest().uri().startsWith("/")) {
       exchange.checkLoopbackHost();
     }
-    if (token == null) {
-      // A page of another origin cannot set the header without a CORS preflight.
-      if (!allowMissingContext || exchange.isCrossOrigin()) {
-        throw new ProblemException(
-            428,
-            "Forward the Pulse-Context header of the request being handled; outside a request, send Pulse-Context: none");
-      }
-      contexts.markAllUncacheable();
+    // A page of another origin cannot set the header without a CORS preflight.
+    if (token == null && exchange.isCrossOrigin()) {
+      throw ContextResolver.createMissingContextProblem();
     }
-    if (token != null && !token.equals(DETACHED_TOKEN)) {
-      return contexts.getContext(token);
-    }
-    if (users != null) {
-      users.checkClient(exchange, /* permitsStartingApplication= */ false);
-    }
-    return new RequestContext(node.createDetachedContext(), true);
+    return resolver.resolveContext(token, exchange.getClientAddress());
   }
 
   private CompletableFuture<HttpMessage> startOperation(

@@ -1,7 +1,6 @@
 package dev.pulsecache.sidecar;
 
 import com.sun.security.auth.module.UnixSystem;
-import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,9 +26,9 @@ final class ProxyUsers {
    * application. While none listens, {@code permitsStartingApplication} accepts every user, since
    * each could also take the port.
    */
-  void checkClient(HttpExchange exchange, boolean permitsStartingApplication) {
+  void checkClient(InetSocketAddress clientAddress, boolean permitsStartingApplication) {
     try {
-      Long userId = sockets.findClientUserId(exchange.getClientAddress(), proxyAddress);
+      Long userId = sockets.findClientUserId(clientAddress, proxyAddress);
       if (userId == null || !isPermitted(userId, permitsStartingApplication)) {
         throw new ProblemException(
             403,

@@ -3,11 +3,14 @@ package dev.pulsecache.sidecar;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.bridge.ApplicationConnections;
 import dev.pulsecache.bridge.ApplicationHandler;
 import dev.pulsecache.bridge.RequestContexts;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.GrpcConfig;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.SidecarConfig;
@@ -16,6 +19,7 @@ import dev.pulsecache.http.server.HttpServer;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.api.HttpService;
+import dev.pulsecache.sidecar.http2.Http2Server;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,11 +29,12 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A service instance whose handlers run in a separate HTTP application. All of its sockets share
- * the node's event loop. Public methods are thread-safe.
+ * A service instance whose handlers run in a separate HTTP or gRPC application. All of its sockets
+ * share the node's event loop. Public methods are thread-safe.
  */
 public final class Sidecar implements MeterBinder, AutoCloseable {
   final ApplicationVersion version;
@@ -42,8 +47,9 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   private final RequestContexts contexts = new RequestContexts();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private final ApplicationMonitor monitor;
-  private final RouteHandlers handlers;
-  private final @Nullable HttpServer inboundServer;
+
+  /** Drains the server for the clients of an entry service. Null for any other service. */
+  private @Nullable Supplier<CompletableFuture<?>> inboundDrain;
 
   /** Binds the instance's addresses. Blocks, so it must not be called on {@code loop}. */
   public Sidecar(IoLoop loop, ClusterConfig config, InstanceConfig instance, NodeOptions options)
@@ -56,9 +62,12 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     closeActions.push(node::close);
     try {
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
-      var client =
-          new ApplicationClient(
-              loop, applicationAddress, config.requestTimeout(), /* trustsFraming= */ false);
+      GrpcConfig grpc = service.grpc();
+      ApplicationConnections client =
+          grpc == null
+              ? new ApplicationClient(
+                  loop, applicationAddress, config.requestTimeout(), /* trustsFraming= */ false)
+              : new GrpcApplicationClient(loop, applicationAddress, config.requestTimeout());
       closeActions.push(() -> loop.runUnlessStopped(client::close));
       var sockets = new SocketTable(applicationAddress);
       closeActions.push(() -> loop.runUnlessStopped(sockets::close));
@@ -70,19 +79,14 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
               node, instance, () -> loop.runUnlessStopped(client::retireConnections));
       closeActions.push(version::close);
       startOutboundProxy(sockets);
-      var application = new ApplicationHandler(loop, client, contexts);
-      handlers =
-          new RouteHandlers(
-              node,
-              new ConstantTargets(node, options.clock(), service.name()),
-              application,
-              monitor,
-              version,
-              service.name(),
-              settings);
-      InboundProxy inboundProxy = addEndpoints();
-      node.listen(instance.linkAddress());
-      inboundServer = startInboundServer(inboundProxy, options.channelFactory());
+      if (settings.grpcProxyPort() != 0) {
+        startGrpcOutboundProxy(sockets, options);
+      }
+      if (grpc == null) {
+        serveHttp((ApplicationClient) client, options);
+      } else {
+        serveGrpc(grpc, (GrpcApplicationClient) client, options);
+      }
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -95,7 +99,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   }
 
   public boolean isEntry() {
-    return inboundServer != null;
+    return inboundDrain != null;
   }
 
   public ServiceNode getNode() {
@@ -114,7 +118,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
 
   /** Completes when {@link #close} would fail no request. The outbound proxy serves until then. */
   public CompletableFuture<?> drain() {
-    return inboundServer == null ? node.drain() : node.drainAfter(inboundServer.drain());
+    return inboundDrain == null ? node.drain() : node.drainAfter(inboundDrain.get());
   }
 
   @Override
@@ -132,16 +136,11 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     }
     var store = new StoreOperations(settings.partitionPartCounts());
     InetSocketAddress address = getLocalAddress(settings.proxyPort());
-    ProxyUsers users =
-        node.getConfig().security().tls() == null ? null : new ProxyUsers(sockets, address);
     var proxy =
         new OutboundProxy(
             loop,
             address.getPort(),
-            node,
-            contexts,
-            settings.allowMissingContext(),
-            users,
+            createResolver(sockets, address),
             version,
             services,
             store,
@@ -153,28 +152,89 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     closeActions.push(server::close);
   }
 
-  private InboundProxy addEndpoints() {
+  private void startGrpcOutboundProxy(SocketTable sockets, NodeOptions options) throws IOException {
+    InetSocketAddress address = getLocalAddress(settings.grpcProxyPort());
+    var proxy =
+        new GrpcOutboundProxy(
+            loop, createGrpcFactory(options), node, createResolver(sockets, address));
+    closeActions.push(() -> loop.runUnlessStopped(proxy::close));
+    var server =
+        new Http2Server(
+            loop,
+            ChannelFactory.LOOPBACK,
+            address,
+            proxy::handleCall,
+            contexts::markAllUncacheable);
+    closeActions.push(server::close);
+  }
+
+  private ContextResolver createResolver(SocketTable sockets, InetSocketAddress proxyAddress) {
+    ProxyUsers users =
+        node.getConfig().security().tls() == null ? null : new ProxyUsers(sockets, proxyAddress);
+    return new ContextResolver(node, contexts, settings.allowMissingContext(), users);
+  }
+
+  private void serveHttp(ApplicationClient client, NodeOptions options) throws IOException {
+    var handlers =
+        new RouteHandlers(
+            node,
+            new ConstantTargets(node, options.clock(), service.name()),
+            new ApplicationHandler(loop, client, contexts),
+            monitor,
+            new ResponsePolicy(version),
+            service.name(),
+            settings);
     HttpService endpoints = HttpService.of(service.name());
     node.addEndpoint(endpoints.readEndpoint(), handlers::handleRead);
     node.addEndpoint(endpoints.writeEndpoint(), handlers::handleWrite);
-    return new InboundProxy(node, endpoints, handlers, settings);
+    node.listen(instance.linkAddress());
+    Address address = instance.httpAddress();
+    if (address != null) {
+      var server =
+          new HttpServer(
+              loop,
+              options.channelFactory().createGatewayFactory(),
+              address.toSocketAddress(),
+              HttpLimits.DEFAULT,
+              new InboundProxy(node, endpoints, handlers, settings)::handleExchange);
+      closeActions.push(server::close);
+      inboundDrain = server::drain;
+    }
   }
 
-  private @Nullable HttpServer startInboundServer(InboundProxy proxy, ChannelFactory factory)
+  private void serveGrpc(GrpcConfig grpc, GrpcApplicationClient client, NodeOptions options)
       throws IOException {
+    var proxy =
+        new GrpcInboundProxy(
+            loop, options.clock(), node, grpc, client, contexts, new ResponsePolicy(version));
+    proxy.addEndpoints(
+        service.name(),
+        new PathPatterns(settings.constantPaths()),
+        () -> monitor.checkResponsive(service.name()));
+    node.listen(instance.linkAddress());
     Address address = instance.httpAddress();
-    if (address == null) {
-      return null;
+    if (address != null) {
+      var server =
+          new Http2Server(
+              loop,
+              createGrpcFactory(options),
+              address.toSocketAddress(),
+              proxy::handleCall,
+              () -> {});
+      closeActions.push(server::close);
+      inboundDrain = server::drain;
     }
-    var server =
-        new HttpServer(
-            loop,
-            factory.createGatewayFactory(),
-            address.toSocketAddress(),
-            HttpLimits.DEFAULT,
-            proxy::handleExchange);
-    closeActions.push(server::close);
-    return server;
+  }
+
+  /** The gateway's TLS negotiates no HTTP/2, which gRPC's clients and servers require. */
+  private ChannelFactory createGrpcFactory(NodeOptions options) {
+    ChannelFactory factory = options.channelFactory().createGatewayFactory();
+    if (factory.getCredentials() != null) {
+      throw new InvalidInputException(
+          "services.%s: a sidecar accepts and forwards gRPC only in plaintext, so it needs security.tls.gateway: plaintext"
+              .formatted(service.name()));
+    }
+    return factory;
   }
 
   /** Instances of one service on one host use consecutive ports, in the order of the file. */

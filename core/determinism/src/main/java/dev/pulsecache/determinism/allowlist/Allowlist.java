@@ -95,7 +95,7 @@ public final class Allowlist {
           isDeclaringType
               || (isVirtual && type.memberFlags().containsKey(member))
               || (precedesDeclaration && !declaringType.hasFlag(AccessFlag.PUBLIC));
-      if (isCovered && findEntries(type.name()).anyMatch(entry -> entry.permitsMember(member))) {
+      if (isCovered && findEntries(type).anyMatch(entry -> entry.permitsMember(member))) {
         return true;
       }
       precedesDeclaration &= !isDeclaringType;
@@ -103,12 +103,38 @@ public final class Allowlist {
     return false;
   }
 
-  public boolean containsClass(String className) {
-    return findEntries(className).findAny().isPresent();
+  public boolean containsClass(Class<?> type) {
+    return findEntries(type).findAny().isPresent();
+  }
+
+  /** Returns whether an entry covers the direct subtypes of {@code className}. */
+  public boolean containsSubtypesOf(String className) {
+    return entriesByClassName.containsKey(Entry.SUBTYPE_PREFIX + className);
   }
 
   public boolean containsClient(String className) {
     return findEntries(className).anyMatch(entry -> entry.kind() == Entry.Kind.CLIENT);
+  }
+
+  Stream<Entry> findEntries(Class<?> type) {
+    return findEntries(
+        type.getName(),
+        Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+            .map(Class::getName));
+  }
+
+  private Stream<Entry> findEntries(ClassInfo type) {
+    return findEntries(
+        type.name(),
+        Stream.concat(Stream.ofNullable(type.superclass()), type.interfaces().stream()));
+  }
+
+  private Stream<Entry> findEntries(String className, Stream<String> directSupertypeNames) {
+    return Stream.concat(
+        findEntries(className),
+        directSupertypeNames.flatMap(
+            name ->
+                entriesByClassName.getOrDefault(Entry.SUBTYPE_PREFIX + name, List.of()).stream()));
   }
 
   Stream<Entry> findEntries(String className) {

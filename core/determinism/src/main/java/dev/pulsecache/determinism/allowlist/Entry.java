@@ -10,10 +10,15 @@ import java.util.List;
  * !} excepts a member from the others. An entry covers the members that its class declares or
  * inherits from a class that is not public, and the methods that override those.
  *
+ * <p>With {@code <} before the first class, the entry is for the direct subtypes of its classes
+ * instead. Use it only for the base types of generated code.
+ *
  * <p>A lone {@code *} also admits what later versions add. Use it only for a class whose contract
  * is that of a value, or of a builder of values.
  */
 record Entry(Kind kind, Glob className, List<Glob> permittedMembers, List<Glob> excludedMembers) {
+  static final String SUBTYPE_PREFIX = "<";
+
   /** What an entry states about the shared instances of its class. */
   enum Kind {
     /** Nothing, so a run may use only the instances that it creates or receives as arguments. */

@@ -3,6 +3,7 @@ package dev.pulsecache.determinism.allowlist;
 /** An integration, which adds the members whose inputs it tracks to the base set. */
 public enum Profile {
   JAVA_HANDLER("handler.index", "application.trusted_calls", "the cluster file"),
+  GRPC("grpc.index", "grpc.trusted_calls", "this service's section of the cluster file"),
   SPRING("spring.index", "pulse.trusted-calls", "the application's properties");
 
   /** The resource that lists this profile's entry files. */

@@ -167,15 +167,20 @@ public final class SharedValues {
   }
 
   private Category classifyLibraryClass(Class<?> type) {
-    String name = type.isHidden() ? type.getNestHost().getName() + "$$Lambda" : type.getName();
-    if (hasEntry(name, Entry.Kind.VALUE) || isPlainEnum(type)) {
+    List<Entry.Kind> kinds =
+        (type.isHidden()
+                ? allowlist.findEntries(type.getNestHost().getName() + "$$Lambda")
+                : allowlist.findEntries(type))
+            .map(Entry::kind)
+            .toList();
+    if (kinds.contains(Entry.Kind.VALUE) || isPlainEnum(type)) {
       return Category.ACCEPTED;
-    } else if (hasEntry(name, Entry.Kind.CONTAINER)) {
+    } else if (kinds.contains(Entry.Kind.CONTAINER)) {
       return Category.CONTAINER;
     }
     List<String> supertypes = listSupertypeNames(type);
     boolean isAccepted =
-        supertypes.stream().anyMatch(supertype -> hasEntry(supertype, Entry.Kind.CLIENT))
+        supertypes.stream().anyMatch(allowlist::containsClient)
             || supertypes.stream().anyMatch(trustedCalls::containsAllMembers)
             || isUsableOnlyByDeclaredCalls(supertypes);
     return isAccepted ? Category.ACCEPTED : Category.MUTABLE;
@@ -197,10 +202,6 @@ public final class SharedValues {
         : type.getSuperclass() != null
             && type.getSuperclass().isEnum()
             && isPlainEnum(type.getSuperclass());
-  }
-
-  private boolean hasEntry(String className, Entry.Kind kind) {
-    return allowlist.findEntries(className).anyMatch(entry -> entry.kind() == kind);
   }
 
   /** Includes {@code type}, but not Object. */

@@ -1,0 +1,138 @@
+package dev.pulsecache.grpc;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.bridge.EmbeddedInstance;
+import dev.pulsecache.config.GrpcConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.determinism.CodePolicy;
+import dev.pulsecache.determinism.RegionalDefaults;
+import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.TrustedCalls;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.transport.IoLoop;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.ServerBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * An instance of a cluster inside a grpc-java application. It intercepts the unary methods that
+ * have {@code idempotency_level = NO_SIDE_EFFECTS} or that the cluster file lists. All other calls
+ * use the application's own channels and servers unchanged. Thread-safe.
+ */
+public final class PulseGrpc implements AutoCloseable {
+  final EmbeddedInstance instance;
+  final ServiceNode node;
+  final GrpcConfig settings;
+  final CodePolicy policy;
+  private final AtomicBoolean hasServer = new AtomicBoolean();
+
+  private PulseGrpc(EmbeddedInstance instance) {
+    this.instance = instance;
+    this.node = instance.node();
+    this.settings =
+        requireNonNullElse(getService(instance.config().service()).grpc(), GrpcConfig.DEFAULT);
+    this.policy =
+        new CodePolicy(Profile.GRPC, TrustedCalls.parse(Profile.GRPC, settings.trustedCalls()));
+    instance.host().addCloseAction(RegionalDefaults.addListener(node::dropResults));
+  }
+
+  /**
+   * Starts the instance {@code instanceId} of {@code clusterFile}.
+   *
+   * @param applicationClass any class of the application. The code of its organization, such as
+   *     {@code com.acme}, is checked, and may therefore run in a cached method.
+   * @throws InvalidInputException if the file is invalid or has no such instance
+   */
+  public static PulseGrpc start(Class<?> applicationClass, Path clusterFile, String instanceId)
+      throws IOException {
+    ApplicationCode.addOrganization(applicationClass);
+    var instance = EmbeddedInstance.start(clusterFile, instanceId, "instanceId");
+    try {
+      return new PulseGrpc(instance);
+    } catch (RuntimeException e) {
+      instance.host().close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns a builder of a server that caches, and that other instances call over links. Add the
+   * services, the interceptors and the size limits to the result: a call on a link does not pass
+   * through what {@code builder} already has.
+   *
+   * @throws IllegalStateException if this instance has a server already
+   */
+  public ServerBuilder<?> wrapServer(ServerBuilder<?> builder) {
+    if (hasServer.getAndSet(true)) {
+      throw new IllegalStateException(
+          "the instance " + instance.config().id() + " has a server already");
+    }
+    return new CachingServerBuilder(this, builder);
+  }
+
+  /**
+   * Returns a builder of channels to {@code service}, whose cacheable calls hit in this process.
+   * Add the interceptors and the size limits to the result: a call on a link does not pass through
+   * what {@code builder} already has.
+   *
+   * @param service the callee's name in the cluster file
+   * @throws InvalidInputException if the cluster file has no such service
+   */
+  public ManagedChannelBuilder<?> wrapChannel(String service, ManagedChannelBuilder<?> builder) {
+    return new CachingChannelBuilder(this, getService(service).name(), builder);
+  }
+
+  /**
+   * Returns the context through which the current method reads the store or PostgreSQL. In a
+   * cacheable method, each read becomes a dependency of the response.
+   */
+  public ReadContext getReadContext() {
+    MethodRun run = MethodRun.findCurrent();
+    return run == null ? createWriteContext() : run.context;
+  }
+
+  /** Returns a context for a method that writes. It is valid for one {@code request_timeout}. */
+  public WriteContext createWriteContext() {
+    return node.createClientContext(/* traceContext= */ null);
+  }
+
+  /**
+   * Returns a future that fails if the instance has stopped itself, as when it runs out of memory.
+   * The process should then exit.
+   */
+  public CompletableFuture<Void> getTermination() {
+    return node.getTermination();
+  }
+
+  /** Lets the callers move to other instances, so that no write waits for a lease, and stops. */
+  @Override
+  public void close() {
+    try {
+      node.drain().join();
+    } finally {
+      instance.host().close();
+    }
+  }
+
+  IoLoop getLoop() {
+    return instance.host().getLoop();
+  }
+
+  private ServiceConfig getService(String name) {
+    ServiceConfig service = node.getConfig().services().get(name);
+    if (service == null) {
+      throw new InvalidInputException(
+          "service: expected one of %s in the cluster file, not \"%s\""
+              .formatted(node.getConfig().services().keySet(), name));
+    }
+    return service;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.pulsecache.sidecar.http2;
+
+import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.http.server.ByteBudget;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** Collects a message on the heap, within the limit of a link and a budget of all such buffers. */
+final class BodyBuffer {
+  private static final long MAX_TOTAL_BYTES =
+      Math.max(2L * ApplicationClient.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
+
+  private final ByteBudget budget;
+  private byte[] bytes = new byte[0];
+  private int length;
+  private int reservedBytes;
+
+  BodyBuffer(ByteBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Copies {@code data} without consuming it, or returns false if it does not fit. */
+  boolean tryAppend(ByteBuf data) {
+    int byteCount = data.readableBytes();
+    if (byteCount > ApplicationClient.MAX_BODY_BYTES - length
+        || !budget.tryReserve(byteCount, MAX_TOTAL_BYTES)) {
+      return false;
+    }
+    reservedBytes += byteCount;
+    if (length + byteCount > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(length + byteCount, 2 * bytes.length));
+    }
+    data.getBytes(data.readerIndex(), bytes, length, byteCount);
+    length += byteCount;
+    return true;
+  }
+
+  boolean isEmpty() {
+    return length == 0;
+  }
+
+  byte[] getBytes() {
+    if (bytes.length != length) {
+      bytes = Arrays.copyOf(bytes, length);
+    }
+    return bytes;
+  }
+
+  /** Returns the buffer's share of the budget. Idempotent. */
+  void release() {
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+  }
+}
