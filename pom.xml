@@ -37,6 +37,7 @@
     <module>benchmarks/cli</module>
     <module>benchmarks/jmh</module>
     <module>examples/grocery</module>
+    <module>examples/grpc</module>
     <module>examples/spring-postgres</module>
     <module>bom</module>
   </modules>
