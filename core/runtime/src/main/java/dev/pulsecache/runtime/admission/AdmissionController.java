@@ -57,6 +57,7 @@ public final class AdmissionController {
   private final Queue<Permit> permits = new ArrayDeque<>();
 
   private BooleanSupplier isCompilerBusy = () -> false;
+  private long measuredLatencyNs;
   private long networkLatencyNs;
   private int instanceCount = 1;
   private long admittedCount;
@@ -77,7 +78,7 @@ public final class AdmissionController {
   }
 
   public void setNetworkLatencyNs(long latencyNs) {
-    networkLatencyNs = latencyNs;
+    measuredLatencyNs = latencyNs;
   }
 
   public void setCompilerCheck(BooleanSupplier check) {
@@ -131,11 +132,12 @@ public final class AdmissionController {
   }
 
   private void finishInterval(long nowNs) {
-    // A later burst of compilation must not interrupt the handling of an overload.
+    boolean isShedding = classesByRank.stream().anyMatch(next -> next.sharedLimiter.isShedding());
+    // Queues raise even the least round trip, and must not raise the threshold that limits them.
+    networkLatencyNs =
+        isShedding ? Math.min(networkLatencyNs, measuredLatencyNs) : measuredLatencyNs;
     isWarmingUp =
-        (isWarmingUp || classesByRank.stream().noneMatch(next -> next.sharedLimiter.isShedding()))
-            && admittedCount < MAX_WARM_UP_REQUEST_COUNT
-            && isCompilerBusy.getAsBoolean();
+        !isShedding && admittedCount < MAX_WARM_UP_REQUEST_COUNT && isCompilerBusy.getAsBoolean();
     double minLimit = (isWarmingUp ? WARM_UP_CLUSTER_LIMIT : MIN_CLUSTER_LIMIT) / instanceCount;
     int higherSlotCount = 0;
     for (CriticalityClass next : classesByRank) {

@@ -13,11 +13,11 @@ final class DelayThreshold {
   private static final long MAX_NS = 250_000_000;
 
   private final LongArrayFIFOQueue startTimesNs = new LongArrayFIFOQueue();
-  private final long extraDelayNs;
+  private final int delayFactor;
   private long thresholdNs = MIN_NS;
 
-  DelayThreshold(long extraDelayNs) {
-    this.extraDelayNs = extraDelayNs;
+  DelayThreshold(int delayFactor) {
+    this.delayFactor = delayFactor;
   }
 
   void updateValue(long networkLatencyNs, boolean isWarmingUp) {
@@ -26,7 +26,7 @@ final class DelayThreshold {
   }
 
   boolean isExceeded(long ageNs) {
-    return ageNs >= thresholdNs + extraDelayNs;
+    return ageNs >= thresholdNs * delayFactor;
   }
 
   void recordStart(long nowNs) {

@@ -53,7 +53,7 @@ final class Limiter {
     this.controller = controller;
     this.tolerance = tolerance;
     this.limit = new ConcurrencyLimit(tolerance.delayedShare());
-    this.delayThreshold = new DelayThreshold(tolerance.extraDelayNs());
+    this.delayThreshold = new DelayThreshold(tolerance.delayFactor());
   }
 
   double getLimit() {
@@ -91,7 +91,8 @@ final class Limiter {
     return MIN_QUEUE_CAPACITY
         + (int)
             (intervalStartCount
-                * (SHEDDING_WAIT_NS + tolerance.extraDelayNs())
+                * SHEDDING_WAIT_NS
+                * tolerance.delayFactor()
                 / ConcurrencyLimit.INTERVAL_NS);
   }
 
@@ -227,7 +228,7 @@ final class Limiter {
       }
     }
     overload.recordQueue(
-        longestWaitNs - tolerance.extraDelayNs(),
+        longestWaitNs / tolerance.delayFactor(),
         waitingCount,
         nowNs < evidenceEndNs && !controller.isWarmingUp(),
         nowNs);
@@ -239,7 +240,7 @@ final class Limiter {
       WaitingRequest oldest = queue.requests.getFirst();
       long waitNs = nowNs - oldest.arrivalNs();
       long sheddingWaitNs =
-          tolerance.extraDelayNs() + (queue.isExcess ? SHEDDING_WAIT_NS : LIGHT_SHEDDING_WAIT_NS);
+          tolerance.delayFactor() * (queue.isExcess ? SHEDDING_WAIT_NS : LIGHT_SHEDDING_WAIT_NS);
       if (waitNs > oldest.maxWaitNs() || (isShedding() && waitNs > sheddingWaitNs)) {
         overload.recordRefusal(nowNs);
       } else if (!isAbandoned(oldest, nowNs)) {

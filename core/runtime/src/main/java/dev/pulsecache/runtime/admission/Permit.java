@@ -25,6 +25,7 @@ public final class Permit {
   private boolean hasSlot = true;
   private boolean isDelayed;
   private boolean isStalled;
+  private boolean hasAwaitedLease;
 
   /** A report that takes effect once the request is old enough. */
   private @Nullable Integer delaySourceId;
@@ -40,6 +41,7 @@ public final class Permit {
   public void recordCongestion(int sourceId) {
     if (CongestionSource.isStall(sourceId)) {
       isStalled = true;
+      hasAwaitedLease |= sourceId == CongestionSource.LEASE;
     } else {
       delaySourceId = sourceId;
       checkDelay(controller.clock.getMonotonicNs());
@@ -78,7 +80,8 @@ public final class Permit {
           isDelayed || isStalled || delaySourceId != null
               ? REPORTED_SLOT_TIMEOUT_NS
               : SLOT_TIMEOUT_NS;
-      if (nowNs - startNs >= timeoutNs || (isStalled && controller.lastSuccessStartNs > startNs)) {
+      if (nowNs - startNs >= timeoutNs
+          || (isStalled && !isDelayed && controller.lastSuccessStartNs > startNs)) {
         releaseSlot(nowNs, false);
       }
     }
@@ -87,7 +90,9 @@ public final class Permit {
 
   private void checkDelay(long nowNs) {
     if (delaySourceId != null && queue.limiter.delayThreshold.isExceeded(nowNs - startNs)) {
-      if (!isStalled && !isDelayed && controller.slowHostVote.checkRelevance(delaySourceId)) {
+      // An overloaded process also answers pings late, so its own report counts despite a stall.
+      boolean isExplained = delaySourceId == CongestionSource.QUEUE ? hasAwaitedLease : isStalled;
+      if (!isExplained && !isDelayed && controller.slowHostVote.checkRelevance(delaySourceId)) {
         queue.limiter.recordReport(nowNs);
         recordDelay();
       }

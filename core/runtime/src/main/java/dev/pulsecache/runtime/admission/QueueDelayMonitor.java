@@ -57,7 +57,7 @@ public final class QueueDelayMonitor {
 
   /** Returns whether to shed even calls from other services, for which work was already spent. */
   public boolean isOverloaded(Criticality criticality) {
-    return standingDelayNs > OVERLOAD_DELAY_NS + Tolerance.of(criticality).extraDelayNs();
+    return standingDelayNs > OVERLOAD_DELAY_NS * Tolerance.of(criticality).delayFactor();
   }
 
   /**

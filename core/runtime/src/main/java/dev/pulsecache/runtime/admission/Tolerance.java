@@ -5,14 +5,14 @@ import dev.pulsecache.api.Criticality;
 /**
  * How much congestion the requests of one criticality accept before some are refused.
  *
- * @param extraDelayNs is added to every bound on their delay
+ * @param delayFactor multiplies every bound on their delay
  * @param delayedShare the share of delayed requests at which their limit settles
  */
-record Tolerance(long extraDelayNs, double delayedShare) {
-  private static final Tolerance LOW = new Tolerance(0, 0.1);
-  private static final Tolerance NORMAL = new Tolerance(0, 0.4);
-  private static final Tolerance HIGH = new Tolerance(200_000_000, 0.4);
-  private static final Tolerance CRITICAL = new Tolerance(800_000_000, 0.4);
+record Tolerance(int delayFactor, double delayedShare) {
+  private static final Tolerance LOW = new Tolerance(1, 0.1);
+  private static final Tolerance NORMAL = new Tolerance(1, 0.4);
+  private static final Tolerance HIGH = new Tolerance(5, 0.4);
+  private static final Tolerance CRITICAL = new Tolerance(15, 0.4);
 
   static Tolerance of(Criticality criticality) {
     return switch (criticality) {
