@@ -13,11 +13,13 @@ final class StartCommand extends ClusterCommand {
 
   @Override
   void execute(LocalCluster cluster) throws IOException, InterruptedException {
-    List<String> stoppedPeerIds = cluster.startProcess(id);
-    System.out.println(
-        stoppedPeerIds.isEmpty()
-            ? id + " is ready."
-            : "%s is running, but not ready. Also start %s."
-                .formatted(id, String.join(" and ", stoppedPeerIds)));
+    System.out.println(describeStart(id, cluster.startProcess(id)));
+  }
+
+  static String describeStart(String id, List<String> stoppedPeerIds) {
+    return stoppedPeerIds.isEmpty()
+        ? id + " is ready."
+        : "%s is running, but not ready yet. It may need %s; see its log."
+            .formatted(id, String.join(" and ", stoppedPeerIds));
   }
 }

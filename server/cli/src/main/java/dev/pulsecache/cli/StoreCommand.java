@@ -38,13 +38,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "store",
     description =
-        "Initializes, backs up, restores or reshards the built-in store of a running cluster.",
+        "Initializes, backs up, restores or reshards the built-in store of a running cluster, or changes its replicas.",
     subcommands = {
       StoreCommand.InitCommand.class,
       StoreCommand.AcceptLossCommand.class,
       StoreCommand.BackupCommand.class,
       StoreCommand.RestoreCommand.class,
-      StoreCommand.ReshardCommand.class
+      StoreCommand.ReshardCommand.class,
+      ReplicaCommands.AddCommand.class,
+      ReplicaCommands.ReplaceCommand.class
     })
 final class StoreCommand {
   private StoreCommand() {}

@@ -74,7 +74,11 @@ public final class ElectionPolicy {
     baseTimeoutTicks = LEADER_TIMEOUT_TICKS + extraLeaseMs / 280;
     lapseDelayTicks = DELAY_TICKS + extraLeaseMs / 200;
     toleratedDelayTicks = TOLERATED_DELAY_TICKS + extraLeaseMs * 8 / 100;
-    peerIds.forEach(id -> peers.put(id, new PeerState()));
+    peerIds.forEach(this::addPeer);
+  }
+
+  public void addPeer(String peerId) {
+    peers.put(peerId, new PeerState());
   }
 
   /** Counts one heartbeat interval. Returns the number with which to ping every peer. */

@@ -135,9 +135,10 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
-   * Sets the addresses of the members, whose ids must be unchanged. To replace a replica, stop it,
-   * call this on the others, and start its id at the new address with an empty data directory.
-   * Thread-safe.
+   * Sets the addresses of the members, whose ids must be unchanged or grow from three to five. To
+   * replace a replica, stop it, call this on the others, and start its id at the new address with
+   * an empty data directory. Added members count once all five run with the same list, and the
+   * cluster version is at least 2. Thread-safe.
    */
   void updateMembers(List<Member> members);
 

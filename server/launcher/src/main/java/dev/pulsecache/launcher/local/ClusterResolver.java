@@ -84,22 +84,25 @@ final class ClusterResolver {
     for (int shard = firstShardIndex; shard < shardCount; shard++) {
       for (int position = 0; position < replicaCount; position++) {
         int index = zones.selectReplicaIndex(shard, position, replicaCount);
-        String id = "store-" + shard + "-" + index;
-        replicas.add(
-            createReplica(
-                id,
-                shard,
-                previousProcesses.get(id) instanceof ReplicaConfig previous
-                    ? previous.dataDirectory()
-                    : state.getDataDirectory(id),
-                zones.selectZone(index)));
+        replicas.add(createReplica(shard, index, zones));
       }
     }
     return replicas;
   }
 
-  private ReplicaConfig createReplica(
-      String id, int shardIndex, Path dataDirectory, @Nullable String zone) throws IOException {
+  ReplicaConfig createReplica(int shardIndex, int index, Zones zones) throws IOException {
+    String id = "store-" + shardIndex + "-" + index;
+    return createReplica(
+        id,
+        shardIndex,
+        previousProcesses.get(id) instanceof ReplicaConfig previous
+            ? previous.dataDirectory()
+            : state.getDataDirectory(id),
+        zones.selectZone(index));
+  }
+
+  ReplicaConfig createReplica(String id, int shardIndex, Path dataDirectory, @Nullable String zone)
+      throws IOException {
     return new ReplicaConfig(
         id,
         shardIndex,

@@ -38,12 +38,15 @@ public final class DataDirectory implements Closeable {
   private static final String ID_FILE_NAME = "directory-id";
   private static final String INCOMPLETE_FILE_NAME = "incomplete";
   private static final String CHECKSUM_KEY = "crc32c=";
+  private static final String MEMBERS_KEY = "members=";
   private static final String DATA_FILE_PATTERN = "(log|snapshot)-\\d{10}";
 
   private final Path path;
   private final FileChannel lockChannel;
   private final Object lockFileKey;
-  private final String identity;
+  private final String groupId;
+  private final String localId;
+  private volatile List<String> memberIds;
   private volatile StartIds startIds = StartIds.EMPTY;
   private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
@@ -51,9 +54,9 @@ public final class DataDirectory implements Closeable {
   public DataDirectory(Path path, String groupId, String localId, List<String> memberIds)
       throws IOException {
     this.path = path.toAbsolutePath();
-    identity =
-        "group=%s\nreplica=%s\nmembers=%s\n"
-            .formatted(groupId, localId, String.join(",", memberIds));
+    this.groupId = groupId;
+    this.localId = localId;
+    this.memberIds = memberIds;
     createDirectoryDurably(this.path);
     lockChannel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     try {
@@ -65,6 +68,11 @@ public final class DataDirectory implements Closeable {
       lockChannel.close();
       throw new IOException("Data directory " + path + " is in use by another replica", e);
     }
+  }
+
+  /** Returns whether {@code newIds} only adds members, of which a majority needs every old one. */
+  public static boolean canGrow(List<String> oldIds, List<String> newIds) {
+    return newIds.containsAll(oldIds) && newIds.size() == 2 * oldIds.size() - 1;
   }
 
   /** Returns whether a replica has ever run in {@code path}. */
@@ -148,6 +156,22 @@ public final class DataDirectory implements Closeable {
   /** Replaces the start ids durably. */
   public void writeStartIds(StartIds newIds) throws IOException {
     startIds = newIds;
+    writeIdentity();
+  }
+
+  /** Returns the members that form majorities. The configuration may have added more. */
+  public List<String> getMemberIds() {
+    return memberIds;
+  }
+
+  /** Returns those of {@link #getMemberIds} that are not the local one. */
+  public List<String> getPeerIds() {
+    return memberIds.stream().filter(id -> !id.equals(localId)).toList();
+  }
+
+  /** Replaces the member ids durably. */
+  public void writeMemberIds(List<String> newIds) throws IOException {
+    memberIds = newIds;
     writeIdentity();
   }
 
@@ -305,6 +329,12 @@ public final class DataDirectory implements Closeable {
 
   private void checkIdentity(Path file) throws IOException {
     String storedIdentity = readIdentity(file);
+    storedIdentity
+        .lines()
+        .filter(line -> line.startsWith(MEMBERS_KEY))
+        .map(line -> List.of(line.substring(MEMBERS_KEY.length()).split(",")))
+        .filter(storedIds -> canGrow(storedIds, memberIds))
+        .forEach(storedIds -> memberIds = storedIds);
     // Each format only adds to what entries may contain.
     if (IntStream.range(1, ClusterVersion.OLDEST.getDiskFormat())
         .anyMatch(format -> storedIdentity.equals(formatIdentity(format)))) {
@@ -324,12 +354,17 @@ public final class DataDirectory implements Closeable {
             .formatted(
                 path,
                 storedIdentity.lines().toList(),
-                identity.lines().toList(),
+                formatNames().lines().toList(),
                 ClusterVersion.LATEST.getDiskFormat()));
   }
 
   private String formatIdentity(int format) {
-    return "format=" + format + "\n" + identity;
+    return "format=" + format + "\n" + formatNames();
+  }
+
+  private String formatNames() {
+    return "group=%s\nreplica=%s\n%s%s\n"
+        .formatted(groupId, localId, MEMBERS_KEY, String.join(",", memberIds));
   }
 
   private void writeIdentity() throws IOException {

@@ -166,24 +166,35 @@ public final class PeerNetwork {
     }
   }
 
-  /** Sets the addresses of the peers, and disconnects from those whose address has changed. */
+  /** Sets the peers, and disconnects from those that have left or whose address has changed. */
   public void updateMembers(List<Member> newMembers) {
-    for (Member member : newMembers) {
-      String id = member.id();
-      if (!id.equals(localId)
-          && !formatMember(member).equals(formatMember(requireNonNull(members.put(id, member))))) {
-        logger.info("{} now expects {}", localId, formatMember(member));
-        Channel channel = outboundChannels.remove(id);
-        if (channel != null) {
-          channel.close();
-        }
-        PeerConnection connection = connections.get(id);
-        if (connection != null) {
-          removeConnection(id, connection);
-          connection.close("its address has changed");
-        }
+    Map<String, Member> previousMembers = new HashMap<>(members);
+    members.keySet().retainAll(List.of(localId));
+    newMembers.forEach(member -> members.putIfAbsent(member.id(), member));
+    for (Member previous : previousMembers.values()) {
+      Member member = members.get(previous.id());
+      if (member == null || !formatMember(member).equals(formatMember(previous))) {
+        logger.info("{} now expects the members {}", localId, formatMembers());
+        disconnectPeer(previous.id());
       }
     }
+  }
+
+  private void disconnectPeer(String peerId) {
+    Channel channel = outboundChannels.remove(peerId);
+    if (channel != null) {
+      channel.close();
+    }
+    PeerConnection connection = connections.get(peerId);
+    if (connection != null) {
+      removeConnection(peerId, connection);
+      connection.close("its address has changed");
+    }
+  }
+
+  /** Returns the ids of all configured members, sorted. */
+  public List<String> getMemberIds() {
+    return List.copyOf(members.keySet());
   }
 
   /** Sends the message that {@code encoder} writes, or drops it if the peer is not connected. */

@@ -1,6 +1,5 @@
 package dev.pulsecache.replication.raft;
 
-import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.SnapshotFile;
 import dev.pulsecache.replication.disk.StoredState;
@@ -15,6 +14,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Builds MicroRaft's model objects for one group. The operation of a log entry is its bytes. */
@@ -27,17 +27,26 @@ final class RaftModels {
   private final String localId;
   private final RaftGroupMembersView membersView;
 
-  RaftModels(ReplicaSettings settings) {
-    localId = settings.localId();
-    List<RaftEndpoint> endpoints =
-        settings.getMemberIds().stream().<RaftEndpoint>map(MemberEndpoint::new).toList();
+  /** The view is live, so that a snapshot from before a {@link GroupGrowth} cannot undo it. */
+  RaftModels(String localId, Supplier<List<String>> memberIds) {
+    this.localId = localId;
     membersView =
-        FACTORY
-            .createRaftGroupMembersViewBuilder()
-            .setLogIndex(0)
-            .setMembers(endpoints)
-            .setVotingMembers(endpoints)
-            .build();
+        new RaftGroupMembersView() {
+          @Override
+          public long getLogIndex() {
+            return 0;
+          }
+
+          @Override
+          public List<RaftEndpoint> getMembers() {
+            return memberIds.get().stream().<RaftEndpoint>map(MemberEndpoint::new).toList();
+          }
+
+          @Override
+          public List<RaftEndpoint> getVotingMembers() {
+            return getMembers();
+          }
+        };
   }
 
   static LogEntry createEntry(int term, long index, byte[] data) {

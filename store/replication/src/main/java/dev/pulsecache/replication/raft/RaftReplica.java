@@ -55,6 +55,7 @@ public final class RaftReplica implements ReplicatedLog {
   private final IoLoop loop;
   private final DataDirectory directory;
   private final SyncRecord syncRecord;
+  private final RaftModels models;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
@@ -101,19 +102,20 @@ public final class RaftReplica implements ReplicatedLog {
         .map(LogRecord.Entry::data)
         .filter(data -> data.length > 0)
         .forEach(stateMachine::previewEntry);
-    var models = new RaftModels(settings);
+    models = new RaftModels(settings.localId(), directory::getMemberIds);
     runner = new TaskRunner(loop, this::handleFailure);
     scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
     storage = new RaftStorage(directory, state, syncRecord, runner);
     compactor = new LogCompactor(stateMachine, storage, models, settings);
     driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
-    policy = new ElectionPolicy(settings.getPeerIds(), settings.leaseDuration());
+    policy = new ElectionPolicy(directory.getPeerIds(), settings.leaseDuration());
     transport =
         new RaftTransport(
             settings,
             loop,
             channelFactory,
             directory,
+            models,
             this::getNode,
             runner,
             scheduler,
@@ -145,7 +147,7 @@ public final class RaftReplica implements ReplicatedLog {
     return (RaftNodeImpl)
         RaftNode.newBuilder()
             .setGroupId(settings.groupId())
-            .setRestoredState(new RaftModels(settings).createRestoredState(state))
+            .setRestoredState(models.createRestoredState(state))
             .setConfig(config)
             .setExecutor(scheduler)
             .setClock(scheduler.getClock())
@@ -254,7 +256,7 @@ public final class RaftReplica implements ReplicatedLog {
     LeaderState leader = node.state().leaderState();
     return driver.getLeadershipTerm() == 0 || leader == null
         ? List.of()
-        : settings.getPeerIds().stream()
+        : directory.getPeerIds().stream()
             .filter(id -> isFollowerReady(leader, new MemberEndpoint(id)))
             .toList();
   }
@@ -283,12 +285,19 @@ public final class RaftReplica implements ReplicatedLog {
   public void updateMembers(List<Member> members) {
     List<Member> copy = List.copyOf(members);
     List<String> ids = copy.stream().map(Member::id).sorted().toList();
-    if (!ids.equals(settings.getMemberIds())) {
+    List<String> voterIds = directory.getMemberIds();
+    if (!ids.equals(voterIds) && !DataDirectory.canGrow(voterIds, ids)) {
       throw new IllegalArgumentException(
           "The replica ids of %s cannot change from %s to %s"
-              .formatted(settings.groupId(), settings.getMemberIds(), ids));
+              .formatted(settings.groupId(), voterIds, ids));
     }
-    loop.execute(() -> transport.getNetwork().updateMembers(copy));
+    loop.execute(
+        () -> {
+          // The group may have grown since the check.
+          if (ids.containsAll(directory.getMemberIds())) {
+            transport.getNetwork().updateMembers(copy);
+          }
+        });
   }
 
   @Override
@@ -402,8 +411,8 @@ public final class RaftReplica implements ReplicatedLog {
   private void handOverFromStalledDisk() {
     List<String> followerIds = getReadyFollowerIds();
     if (!followerIds.isEmpty()
-        && settings.getPeerIds().stream().filter(policy::isResponsive).count()
-            > settings.members().size() / 2) {
+        && directory.getPeerIds().stream().filter(policy::isResponsive).count()
+            > directory.getMemberIds().size() / 2) {
       syncTickCount = 0;
       logger.warn(
           "{} hands over its leadership, because a sync in {} has stalled",

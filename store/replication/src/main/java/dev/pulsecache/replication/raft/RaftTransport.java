@@ -67,6 +67,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final RaftStorage storage;
   private final LogCompactor compactor;
   private final ElectionPolicy policy;
+  private final RaftModels models;
   private final MessageCodec codec;
   private final PeerNetwork network;
   private final RecoveryGate gate;
@@ -81,6 +82,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       IoLoop loop,
       ChannelFactory channelFactory,
       DataDirectory directory,
+      RaftModels models,
       Supplier<RaftNodeImpl> node,
       TaskRunner runner,
       RaftScheduler scheduler,
@@ -98,7 +100,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     this.storage = storage;
     this.compactor = compactor;
     this.policy = policy;
-    codec = new MessageCodec(settings.groupId(), new RaftModels(settings));
+    codec = new MessageCodec(settings.groupId(), models);
     network = new PeerNetwork(settings, loop, channelFactory, this);
     gate =
         new RecoveryGate(
@@ -107,11 +109,27 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             directory,
             storage,
             this::sendMessage,
-            network::formatMembers,
+            network,
+            this::addVoter,
             silence::recordContact,
             dataReset);
     elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network, policy);
-    settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
+    this.models = models;
+    directory.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
+  }
+
+  /** Makes MicroRaft count {@code peerId}, which the directory lists already. */
+  private void addVoter(String peerId) {
+    sendStates.put(peerId, new SendState());
+    policy.addPeer(peerId);
+    RaftNodeImpl raft = node.get();
+    var _ = raft.state().installGroupMembers(models.getMembersView());
+    LeaderState leader = raft.state().leaderState();
+    if (leader != null) {
+      leader.add(new MemberEndpoint(peerId), getLastLogIndex(), raft.getClock().millis());
+    } else if (raft.state().role() == RaftRole.CANDIDATE) {
+      raft.toFollower(raft.state().term()); // Its election counts the smaller majority.
+    }
   }
 
   PeerNetwork getNetwork() {
@@ -259,13 +277,17 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public void onDisconnected(String peerId) {
-    getSendState(peerId).isCatchingUp = false;
-    elections.handleDisconnection(peerId);
+    if (sendStates.containsKey(peerId)) {
+      getSendState(peerId).isCatchingUp = false;
+      elections.handleDisconnection(peerId);
+    }
   }
 
   @Override
   public void onPartialMessage(String peerId) {
-    elections.recordLargeTransfer(peerId);
+    if (sendStates.containsKey(peerId)) {
+      elections.recordLargeTransfer(peerId);
+    }
   }
 
   @Override
@@ -275,7 +297,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
         () -> {
           switch (message) {
             case PeerMessage.Pong _, PeerMessage.Raft _
-                when !gate.getRegistration().isCurrent(peerId) -> {}
+                when !sendStates.containsKey(peerId)
+                    || !gate.getRegistration().isCurrent(peerId) -> {}
             case PeerMessage.Ping(long tick) -> answerPing(peerId, tick);
             case PeerMessage.Pong pong -> handlePong(peerId, pong);
             case PeerMessage.Raft raft -> handleRaftMessage(raft);

@@ -34,8 +34,8 @@ final class Recovery {
   /** Upper bounds of the terms and the committed entries that the replica may have lost. */
   record Bound(int term, LogPosition lastEntry) {}
 
-  private final List<String> peerIds;
   private final Map<String, ReplicaStatus> responses = new HashMap<>();
+  private List<String> peerIds;
   private long round = 1;
   private @Nullable Bound bound;
   private boolean majorityLost;
@@ -45,6 +45,12 @@ final class Recovery {
 
   Recovery(List<String> peerIds) {
     this.peerIds = peerIds;
+  }
+
+  /** Starts again with a larger group, whose peers are {@code newPeerIds}. */
+  void setPeerIds(List<String> newPeerIds) {
+    peerIds = newPeerIds;
+    startNextRound();
   }
 
   long getRound() {

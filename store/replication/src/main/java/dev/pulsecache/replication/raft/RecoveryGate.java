@@ -1,9 +1,11 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.SyncRecord;
+import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.replication.raft.ReplicaStatus.Creation;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
@@ -18,11 +20,13 @@ import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +52,17 @@ final class RecoveryGate {
   private final Supplier<RaftNodeImpl> node;
   private final DataDirectory directory;
   private final RaftStorage storage;
-  private final List<String> peerIds;
   private final BiConsumer<String, PeerMessage> sender;
-  private final Supplier<String> members;
+  private final PeerNetwork network;
+  private final Consumer<String> voterListener;
+  private final GroupGrowth growth = new GroupGrowth();
   private final Runnable joinListener;
   private final Recovery recovery;
   private final SyncRecord.Comparison syncRecord;
   private final boolean hasProof;
   private final Registration registration;
   private final TaskRunner.Task dataReset;
+  private List<String> peerIds;
   private @Nullable LogTail logTail;
   private boolean quarantined;
   private volatile boolean recovered;
@@ -81,7 +87,8 @@ final class RecoveryGate {
       DataDirectory directory,
       RaftStorage storage,
       BiConsumer<String, PeerMessage> sender,
-      Supplier<String> members,
+      PeerNetwork network,
+      Consumer<String> voterListener,
       Runnable joinListener,
       TaskRunner.Task dataReset)
       throws IOException {
@@ -90,9 +97,10 @@ final class RecoveryGate {
     this.node = node;
     this.directory = directory;
     this.storage = storage;
-    this.peerIds = settings.getPeerIds();
+    this.peerIds = directory.getPeerIds();
     this.sender = sender;
-    this.members = members;
+    this.network = network;
+    this.voterListener = voterListener;
     this.joinListener = joinListener;
     this.dataReset = dataReset;
     Path recordFile = settings.syncRecordFile();
@@ -175,13 +183,49 @@ final class RecoveryGate {
   }
 
   void handleTick() throws IOException {
-    if (!recovered && ++tickCount % WARNING_INTERVAL_TICKS == 0) {
+    boolean isWarningDue = ++tickCount % WARNING_INTERVAL_TICKS == 0;
+    if (!recovered && isWarningDue) {
       logProgress();
+    }
+    if (recovered && isGrowing()) {
+      continueGrowth(isWarningDue);
     }
     if (!recovered && findQuorum() != null) {
       finishRound();
     }
     requestStatuses();
+  }
+
+  private boolean isGrowing() {
+    return network.getMemberIds().size() > directory.getMemberIds().size();
+  }
+
+  private void continueGrowth(boolean isWarningDue) throws IOException {
+    List<String> configuredIds = new ArrayList<>(network.getMemberIds());
+    configuredIds.remove(localId);
+    if (directory.getClusterVersion().isAtLeast(ClusterVersion.V2)
+        && growth.isDue(configuredIds, peerIds, tickCount)) {
+      growGroup();
+      return;
+    }
+    peerIds.forEach(this::sendStatus);
+    if (isWarningDue) {
+      logger.warn(
+          "{} counts only the members {} until all of {} run with that list, and the upgrade to cluster version 2 is finalized",
+          localId,
+          directory.getMemberIds(),
+          network.formatMembers());
+    }
+  }
+
+  private void growGroup() throws IOException {
+    List<String> previousIds = peerIds;
+    directory.writeMemberIds(network.getMemberIds());
+    logger.info("{} now counts the members {}", localId, directory.getMemberIds());
+    peerIds = directory.getPeerIds();
+    recovery.setPeerIds(peerIds);
+    peerIds.stream().filter(id -> !previousIds.contains(id)).forEach(voterListener);
+    peerIds.forEach(this::sendStatus);
   }
 
   /** Tells the peer which process has connected, before any other message. */
@@ -210,7 +254,10 @@ final class RecoveryGate {
   void handleStatusResponse(String peerId, PeerMessage.StatusResponse response) throws IOException {
     recordStatus(response.status());
     // With an outdated address, this replica could form a second majority with a replaced one.
-    if (!recovered && response.status().members().equals(members.get())) {
+    if (!recovered
+        && peerIds.contains(peerId)
+        && response.status().members().equals(network.formatMembers())
+        && response.status().growing() == isGrowing()) {
       recovery.addResponse(peerId, response.round(), response.status());
       finishRoundIfAnswered();
     }
@@ -221,6 +268,12 @@ final class RecoveryGate {
    * majority with the earlier process, whose successor may have forgotten its part.
    */
   private void recordStatus(ReplicaStatus status) throws IOException {
+    if (isGrowing() && status.members().equals(network.formatMembers())) {
+      growth.recordStatus(status, tickCount);
+      if (GroupGrowth.hasGrown(status)) {
+        growGroup();
+      }
+    }
     boolean isEpochRaised = status.recoveryEpoch() > getRecoveryEpoch();
     recovery.raiseRecoveryEpoch(status.recoveryEpoch());
     List<String> restartedIds = registration.recordPeer(status.registration());
@@ -412,12 +465,13 @@ final class RecoveryGate {
         quarantined,
         recovered,
         getRecoveryEpoch(),
-        members.get(),
+        network.formatMembers(),
         registration.getState(),
         getCreation(),
         getLogTail(),
         storage.getPeerIndexes(),
-        isProven());
+        isProven(),
+        isGrowing());
   }
 
   /** No peer checks the lineage of an empty log, so it may be that of a replaced process. */
@@ -456,7 +510,7 @@ final class RecoveryGate {
           "{} cannot vote until more of {} are running, reachable and configured with the members {}. It needs all of them, or {} members with proven disks, {}{}",
           localId,
           recovery.getPendingPeerIds(),
-          members.get(),
+          network.formatMembers(),
           peerIds.size() / 2 + 1,
           isProven() ? "which includes its own" : "and its own is not proven",
           unregisteredIds.isEmpty()

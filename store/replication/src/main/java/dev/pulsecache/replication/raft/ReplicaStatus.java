@@ -18,6 +18,7 @@ import java.util.List;
  * @param members the ids and addresses of the group, as the replica is configured
  * @param logTail empty once the replica knows a start id of every peer
  * @param proven whether the replica has caught up, or its sync record proves its data
+ * @param growing whether {@code members} includes some that the replica does not count yet
  */
 record ReplicaStatus(
     int term,
@@ -31,7 +32,8 @@ record ReplicaStatus(
     Creation creation,
     LogTail logTail,
     PeerIndexes peerIndexes,
-    boolean proven) {
+    boolean proven,
+    boolean growing) {
   /** Whether the replica would create the group if no member had data. */
   enum Creation {
     REFUSED,
@@ -54,7 +56,8 @@ record ReplicaStatus(
     }
     logTail.encode(output);
     peerIndexes.encode(output);
-    output.writeBoolean(proven); // Replication version 4 neither sends nor reads this byte.
+    // Replication version 4 neither sends nor reads these.
+    output.writeBoolean(proven).writeBoolean(growing);
   }
 
   static ReplicaStatus decode(String senderId, ByteBuf input) {
@@ -73,6 +76,7 @@ record ReplicaStatus(
         Creation.valueOf(readText(input)),
         LogTail.decode(input),
         PeerIndexes.decode(input),
+        input.isReadable() && input.readBoolean(),
         input.isReadable() && input.readBoolean());
   }
 

@@ -144,7 +144,8 @@ class VotingTest {
     @Override
     public void onMessage(String peerId, ByteBuf input) {
       PeerMessage message =
-          new MessageCodec(settings.groupId(), new RaftModels(settings))
+          new MessageCodec(
+                  settings.groupId(), new RaftModels(settings.localId(), settings::getMemberIds))
               .decodeMessage(peerId, input);
       if (message instanceof PeerMessage.StatusRequest(long round, ReplicaStatus sender)) {
         UUID startId = sender.registration().getStartId();
@@ -168,7 +169,8 @@ class VotingTest {
                     ReplicaStatus.Creation.REFUSED,
                     LogTail.EMPTY,
                     PeerIndexes.EMPTY,
-                    /* proven= */ true)));
+                    /* proven= */ true,
+                    /* growing= */ false)));
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response, _)) {
         votes.get(response.getTerm()).complete(response.isGranted());
       } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request, _)) {
