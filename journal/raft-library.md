@@ -43,4 +43,4 @@ Reading its source before writing the adapter found these, several of which need
 | Its ring buffer silently overwrites an overlong restored log | Sized from the restored log |
 
 Its membership changes are not used. Recovery already makes an empty disk safe, so a replacement is the same id at a new
-address, and the cluster file stays the only record of membership. That rules out changing the replica count.
+address, and the cluster file stays the only record of membership. A shard [grows](adding-replicas.md) in the same way.
