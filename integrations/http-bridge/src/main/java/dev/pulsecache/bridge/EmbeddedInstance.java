@@ -36,7 +36,7 @@ public record EmbeddedInstance(ProcessHost host, ServiceNode node, InstanceConfi
     var host = new ProcessHost(cluster, ChannelCustomizer.NONE);
     try {
       ServiceNode node =
-          ServiceNode.startClient(host.getLoop(), cluster, config.id(), host.createNodeOptions());
+          ServiceNode.startClient(host.getLoop(), cluster, config, host.createNodeOptions());
       host.addCloseAction(node::close);
       var instance = new EmbeddedInstance(host, node, config);
       instance.bindTo(host.getMeterRegistry());

@@ -1,19 +1,14 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.bridge.ApplicationBridge;
-import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.config.ClusterFileWatcher;
+import dev.pulsecache.bridge.EmbeddedInstance;
 import dev.pulsecache.config.InstanceConfig;
-import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.determinism.CodePolicy;
 import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
-import dev.pulsecache.http.AdminServer;
-import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.ProcessHost;
 import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.transport.ChannelCustomizer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
@@ -38,6 +33,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   final ServiceNode serviceNode;
   final InstanceConfig instance;
 
+  private final EmbeddedInstance embedded;
   private final ProcessHost host;
   private final List<MeterRegistry> registries = new CopyOnWriteArrayList<>();
   private final Map<String, MethodEndpoint> endpointsByMethodName = new ConcurrentHashMap<>();
@@ -47,32 +43,13 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
     codePolicy =
         new CodePolicy(
             Profile.SPRING, TrustedCalls.parse(Profile.SPRING, properties.trustedCalls()));
-    var watcher = new ClusterFileWatcher(Path.of(properties.clusterFile()));
-    ClusterConfig config = watcher.getConfig();
-    if (!(config.getOwnProcess(properties.instanceId(), /* zoneOption= */ null)
-        instanceof InstanceConfig instanceConfig)) {
-      throw new InvalidInputException(
-          "pulse.instance-id: " + properties.instanceId() + " is a store replica");
-    }
-    instance = instanceConfig;
-    host = new ProcessHost(config, ChannelCustomizer.NONE);
-    try {
-      serviceNode =
-          ServiceNode.startClient(host.getLoop(), config, instance, host.createNodeOptions());
-      host.addCloseAction(serviceNode::close);
-      bindTo(host.getMeterRegistry());
-      AdminServer adminServer =
-          host.startAdminServer(instance.adminAddress(), serviceNode::isReady);
-      CacheRoutes.addRoutes(adminServer, serviceNode);
-      host.synchronizeCacheState(
-              adminServer, serviceNode, instance, Path.of(properties.clusterFile()))
-          .getStartup()
-          .join();
-      host.watchClusterFile(watcher, serviceNode::updateConfig);
-    } catch (IOException | RuntimeException e) {
-      host.close();
-      throw e;
-    }
+    embedded =
+        EmbeddedInstance.start(
+            Path.of(properties.clusterFile()), properties.instanceId(), "pulse.instance-id");
+    serviceNode = embedded.node();
+    instance = embedded.config();
+    host = embedded.host();
+    registries.add(host.getMeterRegistry());
     openNodes.add(this);
   }
 
@@ -139,9 +116,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   @Override
   public void bindTo(MeterRegistry registry) {
     registries.add(registry);
-    host.bindTo(registry);
-    ProcessHost.registerZone(registry, instance);
-    serviceNode.bindTo(registry);
+    embedded.bindTo(registry);
   }
 
   @Override
