@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param proxyPort the loopback port of the outbound proxy, store and PostgreSQL operations
  * @param grpcProxyPort the loopback port for the application's gRPC calls, or zero for none
  * @param cacheablePaths path patterns in which {@code *} is one segment and {@code **} any suffix
+ * @param cacheablePosts path patterns for which POST is a read, whose key includes the body
  * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
  * @param allowedOrigins other origins whose pages may write through an entry sidecar
@@ -27,6 +28,7 @@ public record SidecarConfig(
     int proxyPort,
     int grpcProxyPort,
     List<String> cacheablePaths,
+    List<String> cacheablePosts,
     List<String> constantPaths,
     List<String> ignoredHeaders,
     List<String> allowedOrigins,
@@ -46,6 +48,7 @@ public record SidecarConfig(
         node.get("proxy_port").asInt(1, Address.MAX_PORT),
         node.get("grpc_proxy_port").orDefault(0).asInt(0, Address.MAX_PORT),
         node.get("cacheable").asList(SidecarConfig::decodePathPattern),
+        node.get("cacheable_posts").asList(SidecarConfig::decodePathPattern),
         node.get("constant").asList(SidecarConfig::decodePathPattern),
         node.get("ignored_headers")
             .asList(name -> decodeMatching(name, "[\\w-]+", "a header name")),

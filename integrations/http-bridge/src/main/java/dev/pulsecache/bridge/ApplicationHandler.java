@@ -24,7 +24,9 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
   /** Returns the response, after {@code filter} has read and possibly modified its headers. */
   public HttpMessage forwardRequest(
       RequestContext context, HttpMessage request, Consumer<HttpResponse> filter) {
-    if (!context.allowsWrites && !Messages.isRead(request.getMethod())) {
+    if (!context.allowsWrites
+        && !Messages.isRead(request.getMethod())
+        && !(context.allowsPost && request.getMethod().equals("POST"))) {
       throw new ServiceException(
           ServiceException.Kind.FAILED,
           "the read endpoint takes GET or HEAD, not " + request.getMethod());

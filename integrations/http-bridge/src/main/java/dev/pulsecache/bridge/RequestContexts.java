@@ -40,6 +40,9 @@ public final class RequestContexts {
     /** Whether the application receives the tracing headers. Set before the forwarding. */
     public boolean forwardsTracingHeaders = true;
 
+    /** Whether a read may have the method POST. Set before the forwarding. */
+    public boolean allowsPost;
+
     public int pendingOperationCount;
     private boolean hasToken;
 

@@ -6,7 +6,6 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.Messages;
-import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the requests of an entry service's clients into calls. Confined to the event loop. */
 record InboundProxy(
-    ServiceNode node, HttpService service, RouteHandlers handlers, SidecarConfig settings) {
+    ServiceNode node, HttpService service, RouteHandlers handlers, RequestRules rules) {
   private static final String FAILOVER_STATUS = "pulse; fwd=bypass; detail=failover";
 
   void handleExchange(HttpExchange exchange) {
@@ -37,9 +36,9 @@ record InboundProxy(
     if (method.equals("HEAD") && handlers.isCacheableTarget(target)) {
       method = "GET"; // Shares the cached response; the server omits its body.
     }
-    HttpMessage request =
-        Messages.createRequest(exchange, method, target, settings.ignoredHeaders());
-    Endpoint<?, ?> endpoint = exchange.isSafe() ? service.readEndpoint() : service.writeEndpoint();
+    HttpMessage request = rules.createRequest(exchange, method, target);
+    Endpoint<?, ?> endpoint =
+        rules.isRead(exchange, target) ? service.readEndpoint() : service.writeEndpoint();
     var key = new CallKey(endpoint.getName(), HttpMessage.CODEC.encode(request));
     Outcomes.fetchOutcome(
         node,
@@ -58,8 +57,11 @@ record InboundProxy(
 
   private boolean isOriginAllowed(HttpExchange exchange) {
     return !exchange.isCrossOrigin()
-        || settings.allowedOrigins().contains("*")
-        || settings.allowedOrigins().contains(exchange.getRequest().headers().get("Origin", ""));
+        || rules.settings.allowedOrigins().contains("*")
+        || rules
+            .settings
+            .allowedOrigins()
+            .contains(exchange.getRequest().headers().get("Origin", ""));
   }
 
   /** Returns the origin form. The authority of an absolute form replaces {@code Host}. */
@@ -76,10 +78,11 @@ record InboundProxy(
   /** Serves the clients that a load balancer sends here before it notices {@code /readyz}. */
   private void callOtherInstance(
       HttpExchange exchange, HttpMessage request, @Nullable String traceContext) {
+    boolean isRead = rules.isRead(exchange, request.getTarget());
     IntegrationContext context =
-        exchange.isSafe() ? node.createClientContext(traceContext) : node.createDetachedContext();
+        isRead ? node.createClientContext(traceContext) : node.createDetachedContext();
     CallFuture<HttpMessage> call =
-        exchange.isSafe()
+        isRead
             ? context.callAsync(service.readEndpoint(), request)
             : context.callAsync(service.writeEndpoint(), request);
     context.whenDone(

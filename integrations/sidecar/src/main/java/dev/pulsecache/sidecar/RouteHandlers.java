@@ -21,6 +21,7 @@ final class RouteHandlers {
   private final ApplicationHandler application;
   private final ApplicationMonitor monitor;
   private final ResponsePolicy policy;
+  private final RequestRules rules;
   private final PathPatterns cacheablePaths;
   private final PathPatterns constantPaths;
   private final ConstantTargets constantTargets;
@@ -40,6 +41,7 @@ final class RouteHandlers {
     this.monitor = monitor;
     this.policy = policy;
     this.application = application;
+    this.rules = new RequestRules(settings);
     this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
     this.constantPaths = new PathPatterns(settings.constantPaths());
   }
@@ -57,8 +59,15 @@ final class RouteHandlers {
   private HttpMessage forwardRead(IntegrationContext handlerContext, HttpMessage request) {
     monitor.checkResponsive(serviceName);
     var context = new RequestContext(handlerContext, false);
-    boolean isConstant = constantPaths.matchesTarget(request.getTarget());
-    if (!isConstant && !cacheablePaths.matchesTarget(request.getTarget())) {
+    // The caller's cluster file may declare a POST as a read before this sidecar has restarted.
+    context.allowsPost = true;
+    boolean isPost = request.getMethod().equals("POST");
+    boolean isConstant = !isPost && constantPaths.matchesTarget(request.getTarget());
+    boolean isListed =
+        isPost
+            ? rules.isCacheablePost("POST", request.getTarget())
+            : isCacheableTarget(request.getTarget());
+    if (!isListed) {
       // Marked first, so that the calls of this request ask for no save.
       policy.markUncached(handlerContext, request, UnsavedReason.ROUTE);
       return forwardUncached(context, request);

@@ -9,6 +9,7 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Routes the application's outbound HTTP requests by host name. Confined to the event loop. */
 final class ServiceCalls {
@@ -29,6 +31,7 @@ final class ServiceCalls {
   private final ServiceNode node;
   private final ExternalClient externalClient = new ExternalClient();
   private final Map<String, HttpService> httpServices = new HashMap<>();
+  private final Map<String, RequestRules> rulesByService = new HashMap<>();
 
   ServiceCalls(ServiceNode node) {
     this.node = node;
@@ -43,25 +46,36 @@ final class ServiceCalls {
       context.handlerContext.markUncacheable();
       return externalClient.sendRequest(exchange, url.url(), node.getConfig().requestTimeout());
     }
-    if (!exchange.isSafe()) {
+    String target = url.originForm();
+    RequestRules rules = findRules(service);
+    boolean isRead = rules == null ? exchange.isSafe() : rules.isRead(exchange, target);
+    if (!isRead) {
       context.checkWritable();
     }
-    String target = url.originForm();
-    if (service.sidecar() == null) {
+    if (rules == null) {
       return callJavaService(context, exchange, service.name(), RequestTarget.parse(target));
     }
     exchange.getRequest().headers().set("Host", service.name());
     HttpMessage request =
-        Messages.createRequest(
-            exchange,
-            exchange.getRequest().method().name(),
-            target,
-            service.sidecar().ignoredHeaders());
+        rules.createRequest(exchange, exchange.getRequest().method().name(), target);
     HttpService callee = httpServices.computeIfAbsent(service.name(), HttpService::of);
     return context.adaptCall(
-        exchange.isSafe()
+        isRead
             ? context.handlerContext.callAsync(callee.readEndpoint(), request)
             : context.handlerContext.callAsync(callee.writeEndpoint(), request));
+  }
+
+  /** Returns null for a service without sidecars. */
+  private @Nullable RequestRules findRules(ServiceConfig service) {
+    SidecarConfig settings = service.sidecar();
+    return settings == null
+        ? null
+        : rulesByService.compute(
+            service.name(),
+            (_, rules) ->
+                rules != null && rules.settings.equals(settings)
+                    ? rules
+                    : new RequestRules(settings));
   }
 
   void close() {

@@ -196,7 +196,8 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
               options.channelFactory().createGatewayFactory(),
               address.toSocketAddress(),
               HttpLimits.DEFAULT,
-              new InboundProxy(node, endpoints, handlers, settings)::handleExchange);
+              new InboundProxy(node, endpoints, handlers, new RequestRules(settings))
+                  ::handleExchange);
       closeActions.push(server::close);
       inboundDrain = server::drain;
     }
