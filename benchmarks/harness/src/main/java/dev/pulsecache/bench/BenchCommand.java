@@ -102,7 +102,7 @@ public final class BenchCommand implements Callable<Integer> {
         machineOptions.createSetup(
             deployment,
             serverBuildDirectory == null ? null : new ServerBuild(serverBuildDirectory),
-            trafficOptions.getBalancing());
+            trafficOptions.getBalancing(deployment));
     List<Fault> randomFaults =
         new RandomFaults(
                 workload,

@@ -71,7 +71,7 @@ public final class CompareFaultsCommand implements Callable<Integer> {
   private BenchReport runFaults(WorkloadDeployment deployment, @Nullable Double knownCapacity)
       throws IOException, InterruptedException {
     BenchRun.Setup setup =
-        machineOptions.createSetup(deployment, null, trafficOptions.getBalancing());
+        machineOptions.createSetup(deployment, null, trafficOptions.getBalancing(deployment));
     Workload workload = deployment.workloadFile().workload();
     double capacity = knownCapacity == null ? findCapacity(setup, workload) : knownCapacity;
     return runBenchmark(

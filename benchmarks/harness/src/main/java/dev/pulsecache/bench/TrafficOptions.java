@@ -44,11 +44,11 @@ public final class TrafficOptions {
       names = "--balancer",
       paramLabel = "POLICY",
       description =
-          "random (default); least-requests: the less busy of two random gateways; or affinity: by consistent hash of each request's first argument.")
-  Balancing balancing = Balancing.RANDOM;
+          "random (the default without zones); least-requests: the less busy of two random gateways; affinity: by consistent hash of each request's first argument; or home-zone (the default with zones): by each request's tenant and user.")
+  @Nullable Balancing balancing;
 
-  public Balancing getBalancing() {
-    return balancing;
+  public Balancing getBalancing(WorkloadDeployment deployment) {
+    return Balancing.resolveOption(balancing, deployment.getZones());
   }
 
   public WorkloadDeployment createDeployment() {

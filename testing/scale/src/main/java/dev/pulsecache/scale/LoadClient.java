@@ -58,6 +58,7 @@ final class LoadClient {
   private final SequencedSet<Attempt> attempts = new LinkedHashSet<>();
   private long arrivalCount;
   private int knownStoppedCount;
+  private int knownGatewayVersion;
 
   /** A request of an arrival. */
   private record Request(
@@ -78,7 +79,7 @@ final class LoadClient {
       LoadStatistics statistics,
       @Nullable Recorder recorder) {
     this.statistics = statistics;
-    this.selector = new GatewaySelector(balancing);
+    this.selector = new GatewaySelector(balancing, this::getTimeNs);
     this.cluster = cluster;
     this.scaled = scaled;
     this.process =
@@ -156,7 +157,10 @@ final class LoadClient {
   }
 
   private void sendAttempt(Request request, int retryCount, @Nullable Address previousGateway) {
-    selector.setCandidates(cluster.getHealthyGateways());
+    if (knownGatewayVersion != cluster.getGatewayVersion()) {
+      knownGatewayVersion = cluster.getGatewayVersion();
+      selector.setGateways(cluster.getGatewayStatuses());
+    }
     var attempt =
         new Attempt(
             request,

@@ -134,7 +134,7 @@ public final class ScaleCommand implements Callable<Integer> {
       names = "--balancer",
       paramLabel = "POLICY",
       description = "As in pulse bench: ${COMPLETION-CANDIDATES}.")
-  Balancing balancing = Balancing.RANDOM;
+  @Nullable Balancing balancing;
 
   @Option(
       names = "--round-trip-ms",
@@ -309,7 +309,8 @@ public final class ScaleCommand implements Callable<Integer> {
               capacities,
               addedRoundTrip);
       return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
-          .runWorkload(seed, balancing, Duration.ofSeconds(idleS));
+          .runWorkload(
+              seed, Balancing.resolveOption(balancing, clusterZones), Duration.ofSeconds(idleS));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.scale;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bench.load.GatewayStatus;
 import dev.pulsecache.bench.placement.LoadEstimate;
 import dev.pulsecache.bench.placement.Placement;
 import dev.pulsecache.bench.service.WorkloadApplication;
@@ -72,7 +73,8 @@ final class SimulatedCluster {
   private final Map<String, SimulatedZone> zonesByName = new HashMap<>();
   private ClusterFile file;
   private int stoppedCount;
-  private List<Address> healthyGateways = List.of();
+  private List<GatewayStatus> gatewayStatuses = List.of();
+  private int gatewayVersion;
   private int nextAddedPort = FIRST_ADDED_PORT;
 
   /**
@@ -183,9 +185,14 @@ final class SimulatedCluster {
         .orElse(replicas.getFirst());
   }
 
-  /** Returns the load balancer's candidates. Any loop may call it. */
-  List<Address> getHealthyGateways() {
-    return healthyGateways;
+  /** Returns the results of the load balancers' last probes. Any loop may call it. */
+  List<GatewayStatus> getGatewayStatuses() {
+    return gatewayStatuses;
+  }
+
+  /** Returns how often {@link #getGatewayStatuses} has changed. Any loop may call it. */
+  int getGatewayVersion() {
+    return gatewayVersion;
   }
 
   /** Any loop may call it. */
@@ -194,21 +201,20 @@ final class SimulatedCluster {
   }
 
   private void probeGateways() {
-    List<Node> gateways =
+    List<GatewayStatus> statuses =
         getInstances(workload.getEntryService().name()).stream()
             .map(instance -> getNode(instance.id()))
-            .toList();
-    List<Node> healthy =
-        gateways.stream()
-            .filter(
+            .map(
                 node ->
-                    node.isHealthy
-                        && node.process.isRunning()
-                        && requireNonNull(node.service).isReady())
+                    new GatewayStatus(
+                        node.config.linkAddress(),
+                        node.config.zone(),
+                        node.isHealthy
+                            && node.process.isRunning()
+                            && requireNonNull(node.service).isReady()))
             .toList();
-    healthyGateways =
-        (healthy.isEmpty() ? gateways : healthy)
-            .stream().map(node -> node.config.linkAddress()).toList();
+    gatewayVersion += statuses.equals(gatewayStatuses) ? 0 : 1;
+    gatewayStatuses = statuses;
   }
 
   void startNode(ProcessConfig config) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,27 @@ public final class GatewaySelector {
   /** Null without affinity. */
   private volatile @Nullable HashRing ring;
 
-  public GatewaySelector(Balancing balancing) {
+  /** Null with another policy. */
+  private final @Nullable HomeZonePolicy homeZones;
+
+  public GatewaySelector(Balancing balancing, LongSupplier clockNs) {
     this.balancing = balancing;
+    this.homeZones = balancing == Balancing.HOME_ZONE ? new HomeZonePolicy(clockNs) : null;
   }
 
-  public synchronized void setCandidates(List<Address> gateways) {
+  /** Requests go to the ready ones of {@code statuses}, or to all if none is ready. */
+  public synchronized void setGateways(List<GatewayStatus> statuses) {
+    List<GatewayStatus> usable =
+        statuses.stream().anyMatch(GatewayStatus::isReady)
+            ? statuses
+            : statuses.stream()
+                .map(status -> new GatewayStatus(status.address(), status.zone(), true))
+                .toList();
+    if (homeZones != null) {
+      homeZones.setGateways(usable);
+    }
+    List<Address> gateways =
+        usable.stream().filter(GatewayStatus::isReady).map(GatewayStatus::address).toList();
     if (balancing == Balancing.AFFINITY && !gateways.equals(candidates)) {
       ring = new HashRing(gateways);
     }
@@ -37,13 +54,20 @@ public final class GatewaySelector {
    */
   public Address acquireGateway(
       Invocation invocation, @Nullable Address excluded, RandomGenerator random) {
+    if (homeZones != null) {
+      return homeZones.acquireGateway(invocation, excluded, random);
+    }
     Address gateway = selectGateway(invocation, excluded, random);
     getOutstandingCount(gateway).incrementAndGet();
     return gateway;
   }
 
   public void releaseGateway(Address gateway) {
-    getOutstandingCount(gateway).decrementAndGet();
+    if (homeZones != null) {
+      homeZones.releaseGateway(gateway);
+    } else {
+      getOutstandingCount(gateway).decrementAndGet();
+    }
   }
 
   private Address selectGateway(

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class HashRing {
   private static final int POINTS_PER_SERVER = 160;
 
+  private final List<Address> servers;
   private final long[] points;
   private final List<Address> owners;
 
   HashRing(List<Address> servers) {
+    this.servers = List.copyOf(servers);
     Map<Long, Address> ring = new TreeMap<>();
     for (Address server : servers) {
       byte[] name = (server.host() + "\0" + server.port()).getBytes(StandardCharsets.US_ASCII);
@@ -34,16 +37,30 @@ final class HashRing {
     owners = List.copyOf(ring.values());
   }
 
+  /** Returns this ring if it has {@code newServers}, and otherwise builds one. */
+  HashRing withServers(List<Address> newServers) {
+    return newServers.equals(servers) ? this : new HashRing(newServers);
+  }
+
   /** Returns the key's server, or the next one on the ring if that is {@code excluded}. */
   Address findOwner(String key, @Nullable Address excluded) {
-    int found =
-        Arrays.binarySearch(points, computeChecksum(key.getBytes(StandardCharsets.US_ASCII)));
+    return findUsableOwner(key, server -> !server.equals(excluded));
+  }
+
+  /** Returns the first server from {@code key} that {@code isUsable} accepts, or else the first. */
+  Address findUsableOwner(String key, Predicate<Address> isUsable) {
+    int found = Arrays.binarySearch(points, computeChecksum(key));
     int index = found < 0 ? -found - 1 : found;
     int endIndex = index + points.length;
-    while (index < endIndex && owners.get(index % points.length).equals(excluded)) {
+    while (index < endIndex && !isUsable.test(owners.get(index % points.length))) {
       index++;
     }
     return owners.get(index % points.length);
+  }
+
+  /** Returns the CRC-32 of {@code text}. */
+  static long computeChecksum(String text) {
+    return computeChecksum(text.getBytes(StandardCharsets.US_ASCII));
   }
 
   private static long computeChecksum(byte[] bytes) {

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /**
  * Gives a {@link GatewaySelector} the healthy instances of the entry service. An instance is
  * healthy if its last {@code /readyz} probe succeeded and no connection attempt has failed since.
- * If none is healthy, all are used. Thread-safe.
+ * Thread-safe.
  */
 final class LoadBalancer implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -42,7 +42,7 @@ final class LoadBalancer implements AutoCloseable {
       Balancing balancing,
       BalancerPartitions partitions) {
     this.partitions = partitions;
-    this.selector = new GatewaySelector(balancing);
+    this.selector = new GatewaySelector(balancing, System::nanoTime);
     this.configSource = configSource;
     this.serviceName = serviceName;
     adminClient = new AdminClient(configSource.get(), PROBE_TIMEOUT);
@@ -91,13 +91,12 @@ final class LoadBalancer implements AutoCloseable {
   }
 
   private synchronized void updateCandidates() {
-    List<Address> all =
-        getInstances().stream()
-            .map(instance -> Objects.requireNonNull(instance.httpAddress()))
-            .toList();
-    List<Address> healthy =
-        all.stream().filter(address -> !unhealthyAddresses.contains(address)).toList();
-    selector.setCandidates(healthy.isEmpty() ? all : healthy);
+    selector.setGateways(getInstances().stream().map(this::getStatus).toList());
+  }
+
+  private GatewayStatus getStatus(InstanceConfig instance) {
+    Address address = Objects.requireNonNull(instance.httpAddress());
+    return new GatewayStatus(address, instance.zone(), !unhealthyAddresses.contains(address));
   }
 
   private List<InstanceConfig> getInstances() {

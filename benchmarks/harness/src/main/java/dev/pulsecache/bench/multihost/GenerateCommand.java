@@ -2,7 +2,6 @@ package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.FinalStateRecorder;
 import dev.pulsecache.bench.WorkloadOptions;
-import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.LoadGenerator;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.RunClock;
@@ -63,7 +62,7 @@ final class GenerateCommand implements Callable<Integer> {
     ClusterFile file = Plan.readClusterFile(options.planDirectory);
     // With affinity, every generator must map a key to the same gateway.
     ClusterConfig config =
-        plan.balancing() == Balancing.AFFINITY
+        plan.balancing().hasAffinity()
             ? file.getConfig()
             : selectGateways(file, index, plan.generatorCount());
     Path historyFile =

@@ -134,7 +134,7 @@ final class PlaceCommand implements Callable<Integer> {
             overrides,
             deployment.mode(),
             deployment.codec(),
-            trafficOptions.getBalancing(),
+            trafficOptions.getBalancing(deployment),
             deployment.zoneRoundTrip(),
             deployment.createLaunchOptions(
                 workload.faults().stream().anyMatch(PlaceCommand::needsEffect)),

@@ -18,8 +18,9 @@ class GatewaySelectorTest {
   void leastRequestsAvoidsAGatewayThatDoesNotAnswer(int gatewayCount) {
     List<Address> gateways =
         IntStream.rangeClosed(1, gatewayCount).mapToObj(Address::ofLoopback).toList();
-    var selector = new GatewaySelector(Balancing.LEAST_REQUESTS);
-    selector.setCandidates(gateways);
+    var selector = new GatewaySelector(Balancing.LEAST_REQUESTS, () -> 0);
+    selector.setGateways(
+        gateways.stream().map(address -> new GatewayStatus(address, null, true)).toList());
     var random = new SplittableRandom(1);
     List<Address> selected = new ArrayList<>();
 
