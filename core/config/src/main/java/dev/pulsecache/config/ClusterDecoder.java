@@ -109,14 +109,21 @@ final class ClusterDecoder {
    * trip and wall-clock skew of zero, and a call graph of depth one.
    */
   private static LeaseSettings decodeLease(YamlNode node) {
-    LeaseSettings defaults = LeaseSettings.DEFAULT;
-    YamlNode duration = node.get("duration").orDefault(formatMs(defaults.leaseDurationNs()));
-    YamlNode interval = node.get("interval").orDefault(formatMs(defaults.leaseIntervalNs()));
-    YamlNode linkTimeout = node.get("link_timeout").orDefault(formatMs(defaults.linkTimeoutNs()));
-    YamlNode clockInterval =
-        node.get("clock_interval")
-            .orDefault(
-                formatMs(Math.min(defaults.clockIntervalNs(), duration.asDuration().toNanos())));
+    YamlNode duration = node.get("duration");
+    YamlNode interval = node.get("interval");
+    YamlNode linkTimeout = node.get("link_timeout");
+    YamlNode clockInterval = node.get("clock_interval");
+    // A file that sets other times but no duration was written for a duration of 4 s.
+    LeaseSettings base =
+        Stream.of(interval, linkTimeout, clockInterval).anyMatch(YamlNode::isPresent)
+            ? LeaseSettings.VERSION_1_DEFAULT
+            : LeaseSettings.DEFAULT;
+    LeaseSettings defaults =
+        LeaseSettings.forDuration(
+            duration.orDefault(formatMs(base.leaseDurationNs())).asDuration().toNanos());
+    interval.orDefault(formatMs(defaults.leaseIntervalNs()));
+    linkTimeout.orDefault(formatMs(defaults.linkTimeoutNs()));
+    clockInterval.orDefault(formatMs(defaults.clockIntervalNs()));
     YamlNode drift = node.get("max_clock_drift").orDefault(defaults.maxClockDrift());
     var lease =
         new LeaseSettings(

@@ -27,6 +27,15 @@ class ClusterFileTest {
     assertThat(config.services().get("stock").localInstanceCount()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"duration: 4s", "interval: 500ms", "link_timeout: 1s"})
+  void derivesTheOtherLeaseTimes(String setting) {
+    String text = "services: {stock: }\nlease: {%s}".formatted(setting);
+
+    assertThat(ClusterFile.parse(text).getConfig().lease())
+        .isEqualTo(LeaseSettings.VERSION_1_DEFAULT);
+  }
+
   @Test
   void reportsEveryErrorInLineOrder() {
     String text =
@@ -55,7 +64,7 @@ class ClusterFileTest {
       delimiter = '|',
       textBlock =
           """
-          lease: {duration: 1s}                | lease.duration: expected at least 2 * link_timeout
+          lease: {duration: 1s, link_timeout: 1s} | lease.duration: expected at least 2 * link_timeout
           lease: {link_timeout: 600ms}         | = 720ms (found "600ms")
           memory: {results: 1KiB}              | memory.results: expected at least 64KiB
           application: {classpath: [a.jar]}    | application.class: required field is missing

@@ -29,6 +29,8 @@ public final class CacheManager extends Manager {
   /** An entry service with fewer links keeps its leases while it is idle; they cost little. */
   private static final int MIN_IDLE_LINK_COUNT = 32;
 
+  private static final long MIN_RESEND_TIMEOUT_NS = 2_000_000_000L;
+
   private static final Outcome NO_RESENDER =
       new Outcome.Unsaved(Status.UNAVAILABLE, NO_BYTES, UnsavedReason.ERROR);
 
@@ -39,6 +41,7 @@ public final class CacheManager extends Manager {
   final List<GuardRelease> guardReleases = new ArrayList<>();
   final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
   boolean isDraining;
+  boolean isIdle;
 
   private final long incarnationId;
   private final Map<String, LinkGroup> groupsByName = new LinkedHashMap<>();
@@ -49,7 +52,7 @@ public final class CacheManager extends Manager {
   private Consumer<Resend> resender = resend -> resend.listener().accept(NO_RESENDER);
   private @Nullable Runnable onDrained;
   private int pendingClearCount;
-  private boolean isIdle;
+  private int shardOutageDistance = Frame.ShardOutage.NONE;
   private boolean haveLeasesEnded;
   private long restartedNs = Long.MIN_VALUE;
 
@@ -94,7 +97,7 @@ public final class CacheManager extends Manager {
             key,
             routingHash,
             kind,
-            2 * settings.linkTimeoutNs(),
+            Math.max(MIN_RESEND_TIMEOUT_NS, 2 * settings.linkTimeoutNs()),
             outcome -> runStep(() -> listener.accept(outcome)),
             congestionListener);
     runBeforeFlush(() -> resender.accept(resend));
@@ -142,7 +145,8 @@ public final class CacheManager extends Manager {
 
   /**
    * Lets a read for which {@link #findResult} returned null wait briefly, if its result lacks only
-   * a lease. If this returns true, {@code listener} later gets the servable result, or null.
+   * a lease, or is suspended while a shard changes its leader. If this returns true, {@code
+   * listener} later gets the servable result, or null.
    */
   public boolean awaitRenewal(CallKey key, Consumer<@Nullable CachedResponse> listener) {
     restartLeases();
@@ -422,7 +426,9 @@ public final class CacheManager extends Manager {
   void updateLeaseLimits(long nowNs) {
     Arrays.fill(minDeadlinesNs, Long.MAX_VALUE);
     Arrays.fill(minRounds, Long.MAX_VALUE);
+    shardOutageDistance = Frame.ShardOutage.NONE;
     for (HolderLink link : holder.links.values()) {
+      shardOutageDistance = Math.min(shardOutageDistance, link.getShardOutageDistance(nowNs));
       Deadlines deadlines = link.lease.deadlines;
       if (link.lease.boundsLeaseLimits()) {
         for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
@@ -446,6 +452,11 @@ public final class CacheManager extends Manager {
       round = Math.min(round, minRounds[height]);
     }
     renewalWaiters.notifyWaiters(nowNs);
+  }
+
+  @Override
+  int getShardOutageDistance() {
+    return shardOutageDistance;
   }
 
   @Override

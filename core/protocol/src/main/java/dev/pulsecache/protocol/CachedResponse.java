@@ -150,12 +150,16 @@ public final class CachedResponse extends CallRecord implements Outcome {
   }
 
   public boolean isServable(Clock clock) {
-    return isValidUnderLease(clock) && (expiry == null || !expiry.hasPassed(clock));
+    return isValidUnderLease(clock) && !hasExpired(clock);
+  }
+
+  boolean hasExpired(Clock clock) {
+    return expiry != null && expiry.hasPassed(clock);
   }
 
   /** Returns whether a lease is all that this response needs to be servable. */
   boolean isRenewable(Clock clock) {
-    return isActive() && (expiry == null || !expiry.hasPassed(clock));
+    return isActive() && !hasExpired(clock);
   }
 
   /**

@@ -5,7 +5,7 @@ package dev.pulsecache.protocol;
  * none is saved, there is an {@link UnsavedReason} instead.
  */
 public enum FillCause {
-  /** A peer of wire version 2 invalidated a dependency. */
+  /** The invalidation of a dependency named no cause. */
   UNKNOWN,
   /** The manager remembers no earlier result. */
   NEW,

@@ -168,6 +168,17 @@ public sealed interface Frame {
       @Nullable StorePosition position)
       implements Frame {}
 
+  /**
+   * Grantor to holder: a shard beneath the grantor is changing its leader, so suspended results
+   * will probably resume soon (R23). It holds until the next such frame.
+   *
+   * @param distance the number of links from the grantor to that shard, or {@link #NONE}
+   */
+  record ShardOutage(int distance) implements Frame {
+    /** More links than any result has beneath it. */
+    public static final int NONE = Deadlines.HEIGHT_COUNT;
+  }
+
   /** Holder to grantor: send no lease and save nothing until the next clock sample (R19). */
   record EndLease() implements Frame {}
 

@@ -56,6 +56,7 @@ final class Grantor implements ResponseTable.Owner {
   private final Manager manager;
   private final IntArrayList deadResults = new IntArrayList();
   private boolean isScanningTimeouts;
+  private long nextHolderCheckNs = Long.MIN_VALUE;
 
   /** A recent time that is not in the future. It spares a clock read per grant. */
   long lastTickNs;
@@ -247,13 +248,7 @@ final class Grantor implements ResponseTable.Owner {
     for (int grant = grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
-      GrantorLink link = getLink(grant);
-      if (!link.hasWireVersion(3)) {
-        setRevocation(result, Revocation.LINK_LOST);
-        revoke(result);
-        return;
-      }
-      link.enqueueSuspension(grants.getId(grant), isSuspended);
+      getLink(grant).enqueueSuspension(grants.getId(grant), isSuspended);
     }
   }
 
@@ -397,6 +392,17 @@ final class Grantor implements ResponseTable.Owner {
       var tasks = new TaskSequence(manager.work);
       tasks.add(WorkQueue.createScan(grants.getSlotLimit(), grant -> removeIfLapsed(grant, nowNs)));
       tasks.runAfterEarlierTasks(() -> isScanningTimeouts = false);
+    }
+  }
+
+  /**
+   * R9: pings every holder, because a peer has stopped answering and others may have failed with
+   * it. A grantor would otherwise renew a silent holder's lease until a write has to wait for it.
+   */
+  void checkHolders(long nowNs) {
+    if (nowNs >= nextHolderCheckNs) {
+      nextHolderCheckNs = nowNs + manager.settings.getSilenceTimeoutNs();
+      links.values().forEach(link -> link.monitor.pingIfDue(nowNs));
     }
   }
 

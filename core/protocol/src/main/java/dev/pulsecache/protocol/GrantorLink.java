@@ -44,6 +44,7 @@ public final class GrantorLink extends ProtocolLink {
   private long sampleTimestampNs;
   private long sampleReceivedNs;
   private long lastLeaseNs;
+  private int sentOutageDistance = Frame.ShardOutage.NONE;
 
   GrantorLink(Manager manager, FrameSink sink, String peerName) {
     super(manager, sink, peerName);
@@ -142,7 +143,10 @@ public final class GrantorLink extends ProtocolLink {
       case Frame.Keep keep -> manager.grantor.awaitedResults.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
       case Frame.Identify identify when holderLinkId == null -> holderLinkId = identify.linkId();
-      case Frame.HolderPong pong -> monitor.handlePong(pong, nowNs);
+      case Frame.HolderPong pong -> {
+        monitor.handlePong(pong, nowNs);
+        renewLeaseIfDue(nowNs);
+      }
       case Frame.EndLease _ -> {
         isLeased = false;
         monitor.clearSlowness();
@@ -280,9 +284,10 @@ public final class GrantorLink extends ProtocolLink {
    * gain suffices, or each level would halve what remains.
    */
   void renewLeaseIfDue(long nowNs) {
-    if (!isLeased()) {
+    if (!isLeased() || monitor.isPingOverdue(nowNs)) {
       return;
     }
+    reportShardOutage();
     boolean isDue = nowNs - lastLeaseNs >= manager.settings.getRenewalTimeoutNs();
     // A link without grants follows height 0, so that it becomes current as soon as possible.
     for (int mask = Math.max(1, sentLimits.heightMask); mask != 0 && !isDue; mask &= mask - 1) {
@@ -298,6 +303,14 @@ public final class GrantorLink extends ProtocolLink {
     }
     if (isDue) {
       sendLease(nowNs);
+    }
+  }
+
+  private void reportShardOutage() {
+    int distance = manager.getShardOutageDistance();
+    if (distance != sentOutageDistance && supportsVersion(ClusterVersion.V2)) {
+      sentOutageDistance = distance;
+      send(new Frame.ShardOutage(distance));
     }
   }
 
@@ -321,7 +334,9 @@ public final class GrantorLink extends ProtocolLink {
     manager.leaseFrameCount++;
     send(
         new Frame.Lease(
-            manager.settings.leaseDurationNs(),
+            supportsVersion(ClusterVersion.V2)
+                ? manager.settings.leaseDurationNs()
+                : manager.settings.getVersion1DurationNs(),
             heightMask,
             deadlinesNs,
             rounds,

@@ -56,12 +56,14 @@ final class HolderLease {
   private long stateStartNs;
   private long graceEndNs = Long.MIN_VALUE;
   private long durationNs;
+  private long linkTimeoutNs;
 
   /** The height-0 deadline of the last lease, which may still wait for the link's earlier tasks. */
   private long receivedDeadlineNs = Deadlines.EXPIRED;
 
   private long lastArrivalNs;
   private long lastLateNs;
+  private long outageEndNs = Long.MIN_VALUE;
   private long unstableEndNs = Long.MIN_VALUE;
   private @Nullable StorePosition position;
 
@@ -80,6 +82,9 @@ final class HolderLease {
     stateStartNs = manager.clock.getMonotonicNs();
     if (state == State.IDLE) {
       graceEndNs = stateStartNs + manager.settings.linkTimeoutNs();
+    }
+    if (next == State.RECOVERING) {
+      outageEndNs = stateStartNs + RenewalWaiters.MAX_OUTAGE_WAIT_NS;
     }
     state = next;
   }
@@ -132,14 +137,13 @@ final class HolderLease {
     return position != null && nowNs - lastArrivalNs < scaleTimeoutNs(MAX_ARRIVAL_GAP_FACTOR);
   }
 
-  /** R9. The timeout scales with the grantor's lease, whose renewals may be less frequent. */
   private long scaleTimeoutNs(double factor) {
-    LeaseSettings settings = manager.settings;
-    return (long) (factor * settings.linkTimeoutNs() / settings.leaseDurationNs() * durationNs);
+    return (long) (factor * linkTimeoutNs);
   }
 
   void extend(Frame.Lease lease) {
     durationNs = lease.leaseDurationNs();
+    linkTimeoutNs = manager.settings.getLinkTimeoutNs(durationNs);
     position = lease.position();
     if (position != null) {
       deadlines.addHeight(0); // R6 must hold before the first entry is reclaimed (R17).
@@ -221,6 +225,11 @@ final class HolderLease {
   /** Returns whether a renewal is overdue. False for a peer that never sent a lease. */
   boolean isOverdue() {
     return state == State.RECOVERING || state == State.LEAVING || state == State.LATE;
+  }
+
+  /** R23: returns whether a renewal is overdue, but for less than a failover may take. */
+  boolean isRecentlyOverdue(long nowNs) {
+    return isOverdue() && nowNs < outageEndNs;
   }
 
   boolean isLate() {

@@ -51,6 +51,7 @@ public final class HolderLink extends ProtocolLink {
   private boolean isConfirmed;
 
   private long lastSampleNs;
+  private int grantorOutageDistance = Frame.ShardOutage.NONE;
 
   HolderLink(
       CacheManager manager, FrameSink sink, String peerName, LinkGroup group, long incarnationId) {
@@ -285,6 +286,10 @@ public final class HolderLink extends ProtocolLink {
       case Frame.Resume resume -> scheduleSuspension(resume.grantIds(), SUSPENDED_BY_INPUT, false);
       case Frame.Ping _ ->
           send(new Frame.HolderPong(HolderMonitor.hasDependentCallers(manager.grantor)));
+      case Frame.ShardOutage outage -> {
+        grantorOutageDistance = outage.distance();
+        manager.requestLeaseRenewal();
+      }
       case Frame.Guard guard -> installGuard(guard);
       case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
       case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->
@@ -424,6 +429,16 @@ public final class HolderLink extends ProtocolLink {
     tasks.add(new RevocationTask(holder, this, grantIds, mode, revocations));
   }
 
+  /** R23: returns the number of links to a shard that is changing its leader, this one included. */
+  int getShardOutageDistance(long nowNs) {
+    if (group.leaderRead == null) {
+      return lease.getState() == State.CURRENT ? grantorOutageDistance + 1 : Frame.ShardOutage.NONE;
+    }
+    return lease.isRecentlyOverdue(nowNs) && !entriesByGrantId.isEmpty()
+        ? 1
+        : Frame.ShardOutage.NONE;
+  }
+
   /** R18: retires a closed link when possible. Returns whether it has also left its group. */
   boolean tryRemove(long nowNs) {
     if (isClosed
@@ -440,6 +455,7 @@ public final class HolderLink extends ProtocolLink {
     if (state == State.CURRENT && !lease.isOnTime(nowNs)) {
       manager.linkTimeoutCount++;
       group.searchLeader();
+      manager.grantor.checkHolders(nowNs);
       lease.transitionTo(State.RECOVERING);
     } else if (state == State.RECOVERING && isSuspensionDue(nowNs)) {
       setEntriesSuspended(true);
@@ -448,7 +464,7 @@ public final class HolderLink extends ProtocolLink {
     if (isClosed || migration != null) {
       manager.requestLinkScan();
     }
-    if (state == State.UNLEASED || state == State.IDLE) {
+    if (state == State.UNLEASED || state == State.IDLE || cache.isIdle) {
       flushReplies();
     }
     if (state == State.AWAITING_LEASE

@@ -4,19 +4,24 @@ import java.util.Collection;
 import java.util.Comparator;
 
 /**
- * R21: measures the round trip to one holder, so that writes do not keep waiting for it.
+ * R9, R21: measures the round trip to one holder, so that writes do not keep waiting for it.
  *
  * <p>A late acknowledgement may be the fault of any process above the holder, so it only causes a
- * ping, which the holder answers itself. A healthy link is never pinged, except for comparison.
+ * ping, which the holder answers itself. A healthy link is pinged only for comparison, or when
+ * another peer has failed.
  */
 final class HolderMonitor {
   private static final long SLOW_ROUND_TRIP_NS = 100_000_000;
   private static final long FAST_ROUND_TRIP_NS = SLOW_ROUND_TRIP_NS / 2;
+  private static final long PING_TIMEOUT_NS = 2 * SLOW_ROUND_TRIP_NS;
   private static final int MAX_RESULTS_PER_GRANT = 8;
   private static final long NO_GRANT = -1;
 
   private final GrantorLink link;
-  private final long pingIntervalNs;
+
+  /** A holder is an outlier or unreachable after this time. */
+  private final long verdictDelayNs;
+
   private long watchedGrantId = NO_GRANT;
   private long watchStartNs;
   private boolean isPingOutstanding;
@@ -24,18 +29,18 @@ final class HolderMonitor {
   private long lastFastNs = Long.MIN_VALUE;
   private boolean isSlow;
   private long slowStartNs;
+  private long lastPongNs;
   private boolean hasCallers;
   private boolean isOutlier;
 
   HolderMonitor(GrantorLink link) {
     this.link = link;
-    this.pingIntervalNs = 2 * link.manager.settings.linkTimeoutNs();
+    this.verdictDelayNs = 2 * link.manager.settings.linkTimeoutNs();
   }
 
   /**
-   * Marks the holders that have been slow for two ping intervals, if they are few and another is
-   * fast. If many are slow, the cause is congestion or the grantor, and more misses would make it
-   * worse.
+   * Marks the holders that have stayed slow, if they are a minority and another is fast. If most
+   * are slow, the cause is congestion or the grantor, and more misses would make it worse.
    */
   static void updateOutliers(Collection<GrantorLink> links, long nowNs) {
     int slowCount = 0;
@@ -48,12 +53,12 @@ final class HolderMonitor {
       return;
     }
     for (GrantorLink link : links) {
-      long intervalNs = link.monitor.pingIntervalNs;
+      long delayNs = link.monitor.verdictDelayNs;
       boolean wasOutlier = link.monitor.isOutlier;
       link.monitor.isOutlier =
-          slowCount <= Math.max(1, links.size() / 8)
-              && nowNs < lastFastNs + intervalNs
-              && nowNs - link.monitor.slowStartNs >= 2 * intervalNs
+          slowCount <= Math.max(1, (links.size() - 1) / 2)
+              && nowNs < lastFastNs + delayNs
+              && link.monitor.lastPongNs - link.monitor.slowStartNs >= delayNs
               && link.monitor.isSlow
               && !link.monitor.hasCallers;
       if (link.monitor.isOutlier && !wasOutlier && link.grantCount > 0) {
@@ -84,7 +89,12 @@ final class HolderMonitor {
 
   /** Returns whether frames do not seem to reach the holder, although its own may still arrive. */
   boolean isUnreachable(long nowNs) {
-    return isPingOutstanding && nowNs - pingSentNs > pingIntervalNs;
+    return isPingOutstanding && nowNs - pingSentNs > verdictDelayNs;
+  }
+
+  /** R9: returns whether the holder gets no renewal until it has answered. */
+  boolean isPingOverdue(long nowNs) {
+    return isPingOutstanding && nowNs - pingSentNs >= PING_TIMEOUT_NS;
   }
 
   /** Times the answer to an invalidation or a probe, unless another is being timed. */
@@ -112,9 +122,10 @@ final class HolderMonitor {
     if (nowNs - pingSentNs < FAST_ROUND_TRIP_NS) {
       lastFastNs = nowNs;
     }
-    if (!isSlow) {
+    if (!isSlow || nowNs - pingSentNs > verdictDelayNs / 2) {
       slowStartNs = nowNs; // One long pause does not show that the holder stays slow.
     }
+    lastPongNs = nowNs;
     isSlow = nowNs - pingSentNs >= SLOW_ROUND_TRIP_NS;
     hasCallers = pong.hasCallers();
     isOutlier &= isSlow;
@@ -125,16 +136,24 @@ final class HolderMonitor {
       watchedGrantId = NO_GRANT;
     }
     boolean isAckLate = watchedGrantId != NO_GRANT && nowNs - watchStartNs >= SLOW_ROUND_TRIP_NS;
-    if ((isAckLate || isSlow) && canPing(nowNs)) {
+    if (isAckLate || isSlow) {
+      pingIfDue(nowNs);
+    }
+    if (link.isLeased() && isPingOverdue(nowNs)) {
+      link.manager.grantor.checkHolders(nowNs);
+    }
+  }
+
+  void pingIfDue(long nowNs) {
+    if (canPing(nowNs)) {
       sendPing(nowNs);
     }
   }
 
   private boolean canPing(long nowNs) {
     return link.isLeased()
-        && link.hasWireVersion(3)
         && !isPingOutstanding
-        && nowNs >= pingSentNs + pingIntervalNs;
+        && nowNs >= pingSentNs + link.manager.settings.leaseIntervalNs();
   }
 
   private void sendPing(long nowNs) {

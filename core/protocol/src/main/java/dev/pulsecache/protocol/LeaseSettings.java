@@ -11,10 +11,51 @@ public record LeaseSettings(
     long linkTimeoutNs,
     long clockIntervalNs,
     double maxClockDrift) {
+  /** See journal/short-leases.md. */
   public static final LeaseSettings DEFAULT =
+      new LeaseSettings(1_100_000_000L, 400_000_000L, 650_000_000L, 1_100_000_000L, 0.01);
+
+  /** The default of cluster version 1, whose processes may be peers or predecessors. */
+  public static final LeaseSettings VERSION_1_DEFAULT =
       new LeaseSettings(4_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
 
   private static final long MIN_RETENTION_NS = 30_000_000_000L;
+
+  /** Scales the default's times to {@code durationNs}, up to those of a lease of 4 s. */
+  public static LeaseSettings forDuration(long durationNs) {
+    double factor = (double) durationNs / DEFAULT.leaseDurationNs;
+    return new LeaseSettings(
+        durationNs,
+        Math.min(VERSION_1_DEFAULT.leaseIntervalNs, Math.round(factor * DEFAULT.leaseIntervalNs)),
+        Math.min(VERSION_1_DEFAULT.linkTimeoutNs, Math.round(factor * DEFAULT.linkTimeoutNs)),
+        Math.min(VERSION_1_DEFAULT.clockIntervalNs, durationNs),
+        DEFAULT.maxClockDrift);
+  }
+
+  /**
+   * Returns the lease duration to assume of a predecessor that left no record of it. It read the
+   * same cluster file, but may have had the defaults of cluster version 1.
+   */
+  public long getPredecessorLeaseNs() {
+    return Math.max(leaseDurationNs, VERSION_1_DEFAULT.leaseDurationNs);
+  }
+
+  /**
+   * Returns the duration that a {@code LEASE} announces to a holder of cluster version 1. With its
+   * defaults, that holder counts a link as late unless three quarters of this value remain, which
+   * must not happen before the link timeout. No deadline depends on it.
+   */
+  long getVersion1DurationNs() {
+    return Math.clamp((leaseDurationNs - linkTimeoutNs) / 3 * 4, 1, leaseDurationNs);
+  }
+
+  /** R9: returns the link timeout for a grantor whose lease, and so its interval, may differ. */
+  long getLinkTimeoutNs(long grantorLeaseNs) {
+    long scaledNs = (long) ((double) linkTimeoutNs / leaseDurationNs * grantorLeaseNs);
+    return grantorLeaseNs < leaseDurationNs
+        ? Math.max(scaledNs, Math.min(linkTimeoutNs, forDuration(grantorLeaseNs).linkTimeoutNs))
+        : scaledNs;
+  }
 
   /** Returns the time after which a lease is renewed although no new round has arrived (R13). */
   long getRenewalTimeoutNs() {

@@ -30,7 +30,10 @@ final class LinkRegistry {
   private final long ownWaitNs;
   private final long inheritedValueVersion;
   private final List<Runnable> valueVersionListeners = new ArrayList<>();
+
+  /** No lease of an earlier term began after this time. */
   private final long startNs;
+
   private final List<Runnable> waitingWrites = new ArrayList<>();
   private final Map<GrantorLink, List<Runnable>> waitingReadsByLink = new HashMap<>();
 
@@ -49,13 +52,21 @@ final class LinkRegistry {
     this.inheritedLinkIds = new LongLinkedOpenHashSet(inherited.addedLinkIds());
     this.inheritedValueVersion = inherited.valueVersion();
     this.isValueVersionLogged = inheritedValueVersion == log.getValueVersion();
-    this.ownWaitNs = (long) Math.ceil(settings.leaseDurationNs() / (1 - settings.maxClockDrift()));
+    this.ownWaitNs = addDrift(settings.leaseDurationNs());
     this.inheritedWaitNs =
-        Math.max(inherited.successorWaitNs(), log.mayHaveLostEntries() ? ownWaitNs : 0);
+        Math.max(
+            inherited.successorWaitNs(),
+            log.mayHaveLostEntries() ? addDrift(settings.getPredecessorLeaseNs()) : 0);
     if (log.mayHaveLostEntries()) {
       inheritedLinkIds.add(UNKNOWN_LINK_ID);
     }
-    this.startNs = manager.clock.getMonotonicNs();
+    // Members that have lost entries may also have forgotten a leadership check.
+    long silenceNs = log.mayHaveLostEntries() ? 0 : log.getPredecessorSilenceNs();
+    this.startNs = manager.clock.getMonotonicNs() - silenceNs;
+  }
+
+  private long addDrift(long durationNs) {
+    return (long) Math.ceil(durationNs / (1 - manager.settings.maxClockDrift()));
   }
 
   boolean hasPredecessorLapsed() {

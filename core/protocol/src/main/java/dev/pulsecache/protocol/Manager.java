@@ -239,6 +239,11 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     return null;
   }
 
+  /** Returns the {@link Frame.ShardOutage#distance} of this manager (R23). */
+  int getShardOutageDistance() {
+    return Frame.ShardOutage.NONE;
+  }
+
   /** Called when a holder retires a link, which may be that of an earlier term (R18). */
   void onLinkRetired(long linkId) {}
 

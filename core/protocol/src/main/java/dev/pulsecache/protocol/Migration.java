@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The second moves the entries that were added meanwhile.
  */
 final class Migration {
-  /** The time in which the first round of an open link should finish, and that of the second. */
+  /** The time in which the first round should finish, and that of the second. */
   private static final long FIRST_ROUND_TARGET_NS = 5_000_000_000L;
 
   private static final long SECOND_ROUND_TARGET_NS = 2_000_000_000L;
@@ -55,9 +55,7 @@ final class Migration {
   }
 
   private void resendEntries(long targetDurationNs) {
-    // The entries of a closed link should move before they are suspended.
-    long durationNs = link.isClosed ? manager.settings.leaseDurationNs() / 2 : targetDurationNs;
-    resender.setEntries(link.entriesByGrantId.keySet().toLongArray(), durationNs);
+    resender.setEntries(link.entriesByGrantId.keySet().toLongArray(), targetDurationNs);
   }
 
   void limitDuration(long durationNs) {

@@ -24,6 +24,14 @@ public interface OriginLog {
   /** Returns this replica's {@link OriginRecord#valueVersion}. */
   long getValueVersion();
 
+  /**
+   * Returns a lower bound on the time since an earlier leader began its last successful {@link
+   * #checkLeadership}, on the monotonic clocks of any members.
+   */
+  default long getPredecessorSilenceNs() {
+    return 0;
+  }
+
   /** Returns whether the log may lack committed entries, and so links of earlier leaders. */
   default boolean mayHaveLostEntries() {
     return false;

@@ -52,8 +52,9 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
 
   abstract void handleClose();
 
-  final boolean hasWireVersion(int minVersion) {
-    return sink.getWireVersion() >= minVersion;
+  /** Returns whether the peer reads the frames of {@code version}. */
+  final boolean supportsVersion(ClusterVersion version) {
+    return sink.getWireVersion() >= version.getWireVersion();
   }
 
   final void send(Frame frame) {

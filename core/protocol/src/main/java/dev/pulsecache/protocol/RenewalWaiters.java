@@ -8,15 +8,22 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R8: reads that have found a valid result whose lease has just lapsed. They wait for the renewal,
- * because recomputing every hit at once would add load where leases are already late.
+ * R8, R23: reads that have found a valid result whose lease has just lapsed, or that is suspended
+ * while a shard changes its leader. They wait, because recomputing every hit at once would add load
+ * where leases are already late, and would then wait for the same shard.
  */
 final class RenewalWaiters {
+  /** The longest time that reads wait for a shard, from when its link is late or closed. */
+  static final long MAX_OUTAGE_WAIT_NS = 2_000_000_000L;
+
   /** The wait for a lease that had ended (R19), as a divisor of the link timeout. */
   private static final int IDLE_WAIT_DIVISOR = 4;
 
   private record Waiter(
-      CachedResponse result, long timeoutNs, Consumer<@Nullable CachedResponse> listener) {}
+      CachedResponse result,
+      long lapseTimeoutNs,
+      long outageTimeoutNs,
+      Consumer<@Nullable CachedResponse> listener) {}
 
   private final Manager manager;
   private final List<Waiter> waiters = new ArrayList<>();
@@ -61,14 +68,27 @@ final class RenewalWaiters {
         Math.max(
             manager.leaseLimits.getNs(result.height) + manager.settings.linkTimeoutNs(),
             restartedNs + manager.settings.linkTimeoutNs() / IDLE_WAIT_DIVISOR);
-    if (isIntermittent(result.height, nowNs)
-        || !result.isRenewable(manager.clock)
-        || nowNs >= timeoutNs) {
+    var waiter =
+        new Waiter(
+            result,
+            isIntermittent(result.height, nowNs) ? nowNs : timeoutNs,
+            nowNs + MAX_OUTAGE_WAIT_NS,
+            listener);
+    if (!shouldWait(waiter, nowNs)) {
       return false;
     }
-    waiters.add(new Waiter(result, timeoutNs, listener));
+    waiters.add(waiter);
     manager.requestLeaseRenewal();
     return true;
+  }
+
+  private boolean shouldWait(Waiter waiter, long nowNs) {
+    CachedResponse result = waiter.result();
+    boolean isShardAwaited =
+        manager.getShardOutageDistance() <= result.height && nowNs < waiter.outageTimeoutNs();
+    return result.isValid()
+        && !result.hasExpired(manager.clock)
+        && (isShardAwaited || (result.isActive() && nowNs < waiter.lapseTimeoutNs()));
   }
 
   boolean isEmpty() {
@@ -79,10 +99,7 @@ final class RenewalWaiters {
   void notifyWaiters(long nowNs) {
     waiters.removeIf(
         waiter -> {
-          boolean isOver =
-              nowNs >= waiter.timeoutNs()
-                  || !waiter.result().isValid()
-                  || waiter.result().isServable(manager.clock);
+          boolean isOver = !shouldWait(waiter, nowNs) || waiter.result().isServable(manager.clock);
           if (isOver) {
             manager.runBeforeFlush(
                 () ->

@@ -9,6 +9,8 @@ final class ScriptedLog implements OriginLog {
   boolean isQueueing;
   long termId = 1;
   long valueVersion;
+  long predecessorSilenceNs;
+  boolean mayHaveLostEntries;
 
   @Override
   public void checkLeadership(Runnable onConfirmed) {
@@ -45,5 +47,15 @@ final class ScriptedLog implements OriginLog {
   @Override
   public long getValueVersion() {
     return valueVersion;
+  }
+
+  @Override
+  public long getPredecessorSilenceNs() {
+    return predecessorSilenceNs;
+  }
+
+  @Override
+  public boolean mayHaveLostEntries() {
+    return mayHaveLostEntries;
   }
 }

@@ -52,7 +52,8 @@ class SlowHolderTest {
     connection.upstream.receive(new Frame.ClockSample(chain.clock.nowNs));
     connection.toGrantor.isPaused = true;
     chain.advanceMs(400);
-    holder.runPendingWork();
+    connection.toGrantor.isPaused = false;
+    advance200Ms();
 
     assertThat(entry.isValid()).isTrue();
   }

@@ -356,6 +356,9 @@ class SuspensionRaceTest {
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {
       clock.nowNs += Manager.TICK_INTERVAL_NS;
       manager.tick();
+      if (toCaller.frames.removeIf(Frame.Ping.class::isInstance)) {
+        caller.receive(new Frame.HolderPong(false));
+      }
       runUntilIdle();
     }
   }

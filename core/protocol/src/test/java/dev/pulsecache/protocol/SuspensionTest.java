@@ -218,15 +218,6 @@ class SuspensionTest {
   }
 
   @Test
-  void holderOfWireVersion2GetsAnInvalidation() {
-    toCaller.wireVersion = 2;
-    advanceMs(3000);
-
-    assertThat(countFrames(Frame.Suspend.class)).isZero();
-    assertThat(countFrames(Frame.Invalidate.class)).isOne();
-  }
-
-  @Test
   void leaseDoesNotWaitForTheTasksOfAnotherLink() {
     clock.nowNs += 3_000_000_000L;
     faulty.receiveInvalidation(LongStream.range(100, 100_000).toArray());

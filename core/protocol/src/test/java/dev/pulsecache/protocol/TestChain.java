@@ -80,8 +80,8 @@ final class TestChain {
   final ManualClock clock = new ManualClock();
   final Map<String, String> rows = new HashMap<>();
   final ScriptedLog log = new ScriptedLog();
-  final OriginManager origin = new OriginManager(clock, SETTINGS, LARGE, log);
-  final CacheManager gateway = new CacheManager(clock, SETTINGS, LARGE, 0);
+  final OriginManager origin;
+  final CacheManager gateway;
   final CacheManager service;
   final Connection serviceToOrigin;
   final Connection gatewayToService;
@@ -89,7 +89,13 @@ final class TestChain {
   private final List<Pipe> pipes = new ArrayList<>();
 
   TestChain(MemoryLimits serviceLimits) {
-    service = new CacheManager(clock, SETTINGS, serviceLimits, 0);
+    this(SETTINGS, serviceLimits);
+  }
+
+  TestChain(LeaseSettings settings, MemoryLimits serviceLimits) {
+    origin = new OriginManager(clock, settings, LARGE, log);
+    gateway = new CacheManager(clock, settings, LARGE, 0);
+    service = new CacheManager(clock, settings, serviceLimits, 0);
     serviceToOrigin = new Connection(service, origin);
     gatewayToService = new Connection(gateway, service);
     runUntilIdle();

@@ -87,6 +87,8 @@ final class FrameDecoder {
       case FrameHeader.PING -> new Frame.Ping();
       case FrameHeader.PONG -> new Frame.Pong();
       case FrameHeader.HOLDER_PONG -> new Frame.HolderPong(input.readBoolean());
+      case FrameHeader.SHARD_OUTAGE ->
+          new Frame.ShardOutage(readBoundedVarint(input, "distance", Frame.ShardOutage.NONE));
       case FrameHeader.GO_AWAY -> new Frame.GoAway();
       case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
       case FrameHeader.END_LEASE -> new Frame.EndLease();

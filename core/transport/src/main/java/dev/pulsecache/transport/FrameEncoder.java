@@ -79,6 +79,8 @@ final class FrameEncoder {
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
       case Frame.HolderPong(boolean hasCallers) ->
           output.writeInt(FrameHeader.encode(FrameHeader.HOLDER_PONG, 1)).writeBoolean(hasCallers);
+      case Frame.ShardOutage(int distance) ->
+          output.writeInt(FrameHeader.encode(FrameHeader.SHARD_OUTAGE, 1)).writeByte(distance);
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
       case Frame.Congestion(long requestId, int sourceId) ->
           output

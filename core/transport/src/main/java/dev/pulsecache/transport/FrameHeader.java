@@ -29,6 +29,7 @@ final class FrameHeader {
   static final int HOLDER_PONG = 27;
   static final int TIMESTAMP = 28;
   static final int CLUSTER_VERSION = 29;
+  static final int SHARD_OUTAGE = 30;
 
   private FrameHeader() {}
 

@@ -68,6 +68,7 @@ class FrameCodecTest {
           new Frame.Ping(),
           new Frame.Pong(),
           new Frame.GoAway(),
+          new Frame.ShardOutage(Frame.ShardOutage.NONE),
           new Frame.Congestion(7, -3),
           new Frame.ClockSample(-42),
           new Frame.Lease(

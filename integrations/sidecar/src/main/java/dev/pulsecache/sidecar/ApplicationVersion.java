@@ -81,7 +81,7 @@ final class ApplicationVersion implements AutoCloseable {
     this.key = DECLARATIONS.getKey(instance.service(), instance.id());
     this.declarationListener = declarationListener;
     LeaseSettings lease = node.getConfig().lease();
-    long leaseNs = (long) ((double) lease.leaseDurationNs() * (1 + lease.maxClockDrift()));
+    long leaseNs = (long) ((double) lease.getPredecessorLeaseNs() * (1 + lease.maxClockDrift()));
     this.predecessorLeaseExpiry =
         new CompletableFuture<Boolean>().completeOnTimeout(true, leaseNs, TimeUnit.NANOSECONDS);
     if (hasStore()) {

@@ -136,7 +136,7 @@ class ApplicationVersionTest extends SidecarTestBase {
 
       // Until then, an unreachable caller may serve the results of the previous process.
       assertThat(System.nanoTime() - startNs)
-          .isGreaterThanOrEqualTo(LeaseSettings.DEFAULT.leaseDurationNs());
+          .isGreaterThanOrEqualTo(LeaseSettings.VERSION_1_DEFAULT.leaseDurationNs());
       assertThat(sidecar.fetchUntilHit("/constant/version")).isEqualTo("1");
     }
   }

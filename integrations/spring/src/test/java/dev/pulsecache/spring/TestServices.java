@@ -87,7 +87,7 @@ final class TestServices implements AutoCloseable {
   }
 
   private static void writeClusterFile(int auditSampleRate) throws IOException {
-    ClusterFile.parse("services: {front: {}, back: {}}")
+    ClusterFile.parse("{services: {front: {}, back: {}}, lease: {duration: 4s}}")
         .withField("audit_sample_rate", auditSampleRate)
         .withProcesses(cluster.getConfig().getProcesses())
         .write(directory.resolve("cluster.yaml"));

@@ -47,6 +47,8 @@ final class RangeMove {
   /** The longest freeze of writes before the release, as a divisor of the lease duration. */
   private static final int FREEZE_TIMEOUT_DIVISOR = 8;
 
+  private static final long MIN_FREEZE_TIMEOUT_NS = 500_000_000;
+
   private enum Location {
     IN_RANGE,
     OUT_OF_RANGE,
@@ -254,7 +256,9 @@ final class RangeMove {
             .loop()
             .schedule(
                 this::endFreeze,
-                context.config().lease().leaseDurationNs() / FREEZE_TIMEOUT_DIVISOR);
+                Math.max(
+                    MIN_FREEZE_TIMEOUT_NS,
+                    context.config().lease().leaseDurationNs() / FREEZE_TIMEOUT_DIVISOR));
     return term.pipeline.observeWrites(write -> term.ownership.isLeaving(write.extent));
   }
 

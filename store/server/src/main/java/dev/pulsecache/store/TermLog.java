@@ -79,6 +79,11 @@ final class TermLog implements OriginLog {
   }
 
   @Override
+  public long getPredecessorSilenceNs() {
+    return log.getPredecessorSilenceNs();
+  }
+
+  @Override
   public boolean mayHaveLostEntries() {
     return mayHaveLostEntries;
   }

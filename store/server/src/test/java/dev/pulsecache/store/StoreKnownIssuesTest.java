@@ -4,8 +4,6 @@ import static dev.pulsecache.store.StoreCluster.TIMEOUT;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static dev.pulsecache.store.TestApplication.ACCOUNTS;
 import static dev.pulsecache.store.TestApplication.COUNTERS;
-import static dev.pulsecache.store.TestApplication.GET;
-import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -107,23 +104,6 @@ final class StoreKnownIssuesTest extends StoreScenario {
 
     assertThatCode(() -> putRows(List.of(ACCOUNTS.withPartitionParts(2).getKey("shop", 1)), 7))
         .doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A write waits for the default lease of 4 s, and the storefront's objective is 3.5 s",
-      withExceptions = AssertionError.class)
-  void writeMeetsTheStorefrontObjectiveWhenAHolderAndTheLeaderFail() {
-    startCluster(1);
-    cluster.callUntilCached(READER, GET, "key");
-    cluster.getNetwork().isolateProcess(READER);
-    String leaderId = cluster.awaitLeaderId(0);
-    long startNs = System.nanoTime();
-
-    cluster.stopProcess(leaderId);
-    cluster.call(WRITER, INCREMENT, "key");
-
-    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofMillis(3500));
   }
 
   private CompletableFuture<Boolean> startUpdate(int key, boolean isEndless) {

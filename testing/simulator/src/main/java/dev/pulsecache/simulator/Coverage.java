@@ -51,7 +51,7 @@ final class Coverage {
     REVOKED_WHILE_SUSPENDED,
     /** A response that had been stale became servable again, after a write restored its input. */
     SERVABLE_AFTER_REVERTED_WRITE,
-    VERSION_2_LINK,
+    VERSION_1_LINK,
     PINGED_HOLDER,
     COMMIT_BEFORE_INHERITED_WAIT,
     RERUN,

@@ -1,5 +1,6 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
@@ -160,9 +161,9 @@ final class ManagerLoop {
    * reclaims.
    */
   void acceptLink(SimulatedSocket socket, BiConsumer<GrantorLink, Frame> onRequest) {
-    if (cluster.random.nextBoolean(cluster.profile.version2Share())) {
-      cluster.coverage.increment(Path.VERSION_2_LINK);
-      socket.setWireVersion(2);
+    if (cluster.random.nextBoolean(cluster.profile.version1Share())) {
+      cluster.coverage.increment(Path.VERSION_1_LINK);
+      socket.setWireVersion(ClusterVersion.V1.getWireVersion());
     }
     GrantorLink link = manager.openGrantorLink(socket, socket.getPeerName());
     socket.setListeners(

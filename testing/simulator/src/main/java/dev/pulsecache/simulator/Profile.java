@@ -1,6 +1,7 @@
 package dev.pulsecache.simulator;
 
 import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
+import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
@@ -17,7 +18,7 @@ import java.util.List;
  * @param hasExternalRows whether keys have no content, and handlers read the rows from a database
  * @param probeShare the share of writes that use early cutoff
  * @param guardThreshold the number of dependents from which an entry gets a guard (R15)
- * @param version2Share the share of links whose holder cannot be suspended (R20)
+ * @param version1Share the share of links whose holder supports only cluster version 1
  * @param randomRoutingShare the share of calls that ignore routing affinity
  */
 record Profile(
@@ -33,7 +34,7 @@ record Profile(
     boolean hasExternalRows,
     double probeShare,
     int guardThreshold,
-    double version2Share,
+    double version1Share,
     double randomRoutingShare) {
 
   static final MemoryLimits LARGE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
@@ -56,10 +57,12 @@ record Profile(
           0,
           0);
 
-  static Profile generateProfile(SeededRandom random) {
+  static Profile generateProfile(Scenario scenario, SeededRandom random) {
     boolean hasMixedLeases = random.nextBoolean(0.4);
-    // The shortest lease is used up by a drift of 5% at each of 12 levels.
-    double maxClockDrift = hasMixedLeases || random.nextBoolean() ? 0.01 : 0.05;
+    // A lease below 2 s is used up by a drift of 5% at each of 12 levels.
+    boolean hasShortLeases =
+        hasMixedLeases || scenario.leases.getFirst().leaseDurationNs() < 2 * SECOND_NS;
+    double maxClockDrift = hasShortLeases || random.nextBoolean() ? 0.01 : 0.05;
     return new Profile(
         random.nextInt(1, 4),
         random.nextLogUniform(100_000, 30 * MILLISECOND_NS),
@@ -92,18 +95,18 @@ record Profile(
         hasExternalRows,
         probeShare,
         guardThreshold,
-        version2Share,
+        version1Share,
         HEALTHY.randomRoutingShare);
   }
 
-  LeaseSettings generateLeaseSettings(long maxLeaseNs, SeededRandom random) {
-
-    long divisor = hasMixedLeases ? random.nextElement(List.of(1, 2, 4)) : 1;
+  LeaseSettings generateLeaseSettings(Scenario scenario, SeededRandom random) {
+    LeaseSettings lease =
+        hasMixedLeases ? random.nextElement(scenario.leases) : scenario.leases.getFirst();
     return new LeaseSettings(
-        maxLeaseNs / divisor,
-        LeaseSettings.DEFAULT.leaseIntervalNs() / divisor,
-        LeaseSettings.DEFAULT.linkTimeoutNs() / divisor,
-        LeaseSettings.DEFAULT.clockIntervalNs() / divisor,
+        lease.leaseDurationNs(),
+        lease.leaseIntervalNs(),
+        lease.linkTimeoutNs(),
+        lease.clockIntervalNs(),
         maxClockDrift);
   }
 

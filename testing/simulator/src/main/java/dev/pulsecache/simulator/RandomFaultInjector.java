@@ -148,7 +148,8 @@ final class RandomFaultInjector {
       instance.manager.setIdleTimeout(timeoutNs);
       cluster.scheduler.schedule(
           endNs - cluster.scheduler.getNowNs(),
-          () -> instance.manager.setIdleTimeout(LeaseSettings.DEFAULT.getIdleTimeoutNs()));
+          () ->
+              instance.manager.setIdleTimeout(LeaseSettings.VERSION_1_DEFAULT.getIdleTimeoutNs()));
     }
   }
 

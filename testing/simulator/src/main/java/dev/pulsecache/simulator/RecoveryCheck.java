@@ -32,7 +32,7 @@ final class RecoveryCheck {
 
   /** A release waits for the next clock sample, and that for the next scan of the links. */
   private static final long MAX_RELEASE_DELAY_NS =
-      LeaseSettings.DEFAULT.clockIntervalNs() + 250 * MILLISECOND_NS;
+      LeaseSettings.VERSION_1_DEFAULT.clockIntervalNs() + 250 * MILLISECOND_NS;
 
   private final Cluster cluster;
   private final Profile faultProfile;
@@ -58,9 +58,7 @@ final class RecoveryCheck {
     checkGrantsAgree();
     checkHitsResume();
     Optional<InvariantViolation> lateSurvival = Optional.empty();
-    if (cluster.scenario.hasOutages
-        && faultProfile.smallBudgetShare() == 0
-        && faultProfile.version2Share() == 0) {
+    if (cluster.scenario.hasOutages && faultProfile.smallBudgetShare() == 0) {
       lateSurvival =
           new SurvivalCheck(cluster)
               .run(cluster.graph.getServiceCalls().stream().filter(this::isHitRequired).toList());

@@ -3,18 +3,27 @@ package dev.pulsecache.simulator;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
 import dev.pulsecache.protocol.LeaseSettings;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** The kind of run that a seed generates. */
+@SuppressWarnings("ImmutableEnumChecker") // The lists are unmodifiable.
 enum Scenario {
   /** Faults of every kind, each for up to two leases. */
-  FAULTS(2 * SECOND_NS, false),
+  FAULTS(listScaledLeases(2 * SECOND_NS), false),
   /**
    * The same faults, with {@link OutageInjector outages} that start on filled caches. After the
    * recovery, the {@link SurvivalCheck} follows.
    */
-  OUTAGES(2 * SECOND_NS, true),
-  DEFAULT_LEASE_FAULTS(LeaseSettings.DEFAULT.leaseDurationNs(), false),
-  DEFAULT_LEASE_OUTAGES(LeaseSettings.DEFAULT.leaseDurationNs(), true);
+  OUTAGES(listScaledLeases(2 * SECOND_NS), true),
+  LONG_LEASE_FAULTS(listScaledLeases(4 * SECOND_NS), false),
+  LONG_LEASE_OUTAGES(listScaledLeases(4 * SECOND_NS), true),
+  /** The default lease. Mixed leases are those of an upgrade. */
+  DEFAULT_LEASE_FAULTS(List.of(LeaseSettings.DEFAULT, LeaseSettings.VERSION_1_DEFAULT), false),
+  DEFAULT_LEASE_OUTAGES(List.of(LeaseSettings.DEFAULT, LeaseSettings.VERSION_1_DEFAULT), true);
+
+  /** Every process has the first, unless leases are mixed. */
+  final List<LeaseSettings> leases;
 
   /** The longest lease of any process. Fault durations and recovery bounds are multiples of it. */
   final long maxLeaseNs;
@@ -22,9 +31,24 @@ enum Scenario {
   final boolean hasOutages;
   final long faultPeriodNs;
 
-  Scenario(long maxLeaseNs, boolean hasOutages) {
-    this.maxLeaseNs = maxLeaseNs;
+  Scenario(List<LeaseSettings> leases, boolean hasOutages) {
+    this.leases = leases;
+    this.maxLeaseNs = leases.stream().mapToLong(LeaseSettings::leaseDurationNs).max().orElseThrow();
     this.hasOutages = hasOutages;
     this.faultPeriodNs = 7 * maxLeaseNs / (hasOutages ? 1 : 2);
+  }
+
+  private static List<LeaseSettings> listScaledLeases(long maxLeaseNs) {
+    LeaseSettings base = LeaseSettings.VERSION_1_DEFAULT;
+    return LongStream.of(1, 2, 4)
+        .mapToObj(
+            divisor ->
+                new LeaseSettings(
+                    maxLeaseNs / divisor,
+                    base.leaseIntervalNs() / divisor,
+                    base.linkTimeoutNs() / divisor,
+                    base.clockIntervalNs() / divisor,
+                    base.maxClockDrift()))
+        .toList();
   }
 }

@@ -39,7 +39,7 @@ final class ServiceInstance implements Server {
     this.process = cluster.createProcess("service" + serviceIndex);
     MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
     LeaseSettings settings =
-        cluster.profile.generateLeaseSettings(cluster.scenario.maxLeaseNs, cluster.random);
+        cluster.profile.generateLeaseSettings(cluster.scenario, cluster.random);
     this.manager =
         new CacheManager(
             process.getClock(), settings, limits, cluster.random.nextLong(Long.MAX_VALUE));

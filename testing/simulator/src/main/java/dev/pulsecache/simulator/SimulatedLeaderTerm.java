@@ -156,7 +156,12 @@ final class SimulatedLeaderTerm implements OriginLog {
 
   @Override
   public void checkLeadership(Runnable onConfirmed) {
-    shard.contactQuorum(term, () -> answerLeader(onConfirmed));
+    shard.checkLeadership(term, () -> answerLeader(onConfirmed));
+  }
+
+  @Override
+  public long getPredecessorSilenceNs() {
+    return shard.getPredecessorSilenceNs();
   }
 
   @Override

@@ -34,6 +34,8 @@ final class SimulatedShard {
   private int term;
   private int leaderIndex;
   private long stalledUntilNs;
+  private long lastCheckStartNs;
+  private long predecessorCheckStartNs;
 
   SimulatedShard(Cluster cluster, int shardIndex) {
     this.cluster = cluster;
@@ -69,6 +71,7 @@ final class SimulatedShard {
     proposals.clear();
 
     int newTerm = ++term;
+    predecessorCheckStartNs = lastCheckStartNs;
     StoreReplica formerLeader = getLeader();
     formerLeader.process.schedule(
         cluster.random.nextLong(maxDetectionDelayNs + 1), () -> formerLeader.observeTerm(newTerm));
@@ -125,6 +128,21 @@ final class SimulatedShard {
             proposal.onCommitted().run();
           });
     }
+  }
+
+  void checkLeadership(int leaderTerm, Runnable onConfirmed) {
+    long startNs = cluster.scheduler.getNowNs();
+    contactQuorum(
+        leaderTerm,
+        () -> {
+          lastCheckStartNs = Math.max(lastCheckStartNs, startNs);
+          onConfirmed.run();
+        });
+  }
+
+  /** Returns the exact value, which is the greatest that a log may report. */
+  long getPredecessorSilenceNs() {
+    return cluster.scheduler.getNowNs() - predecessorCheckStartNs;
   }
 
   /** Runs {@code onAccepted} when a message reaches the quorum, if that is within the term. */

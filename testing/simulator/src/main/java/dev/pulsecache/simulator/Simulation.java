@@ -21,7 +21,7 @@ final class Simulation {
     var random = new SeededRandom(seed);
     var scheduler = new Scheduler(traceOutput);
     CallGraph graph = GraphGenerator.generateGraph(random);
-    Profile profile = Profile.generateProfile(random);
+    Profile profile = Profile.generateProfile(scenario, random);
     scheduler.writeTrace(profile::toString);
     for (ServiceCall call : graph.getServiceCalls()) {
       scheduler.writeTrace(

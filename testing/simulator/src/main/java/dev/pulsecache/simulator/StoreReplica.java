@@ -21,8 +21,7 @@ final class StoreReplica implements Server {
     this.cluster = cluster;
     this.shard = shard;
     this.process = cluster.createProcess(role);
-    this.settings =
-        cluster.profile.generateLeaseSettings(cluster.scenario.maxLeaseNs, cluster.random);
+    this.settings = cluster.profile.generateLeaseSettings(cluster.scenario, cluster.random);
   }
 
   @Override

@@ -19,22 +19,20 @@ class SimulationTest {
     SeedRange outages = SeedRange.runSeeds(Scenario.OUTAGES, 0, OUTAGE_SEED_COUNT, 2);
 
     assertThat(faults.failuresBySeed).as("--scenario faults").isEmpty();
-    assertThat(outages.failuresBySeed.keySet())
-        .as("--scenario outages")
-        .isSubsetOf(SimulationKnownIssuesTest.LATE_SURVIVAL_SEED);
-    assertThat(outages.failuresBySeed.values())
-        .allSatisfy(
-            failure ->
-                assertThat(failure.toString())
-                    .contains("SURVIVAL", "after PARTITION_WITH_RESET", "at most 3 s late"));
+    assertThat(outages.failuresBySeed).as("--scenario outages").isEmpty();
     assertThat(Coverage.getCounters())
         .allMatch(
             counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);
   }
 
   @ParameterizedTest
-  @CsvSource({"DEFAULT_LEASE_FAULTS, 1500", "DEFAULT_LEASE_OUTAGES, 400"})
-  void seedsKeepEveryInvariantWithTheDefaultLease(Scenario scenario, int seedCount) {
+  @CsvSource({
+    "LONG_LEASE_FAULTS, 1500",
+    "LONG_LEASE_OUTAGES, 400",
+    "DEFAULT_LEASE_FAULTS, 600",
+    "DEFAULT_LEASE_OUTAGES, 200"
+  })
+  void seedsKeepEveryInvariantWithOtherLeases(Scenario scenario, int seedCount) {
     assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
   }
 
@@ -55,7 +53,7 @@ class SimulationTest {
     "OUTAGES, 28938",
     "OUTAGES, 51679",
     "OUTAGES, 417856",
-    "DEFAULT_LEASE_OUTAGES, 8694"
+    "LONG_LEASE_OUTAGES, 8694"
   })
   void regressionSeedKeepsEveryInvariant(Scenario scenario, long seed) {
     assertThat(SeedRange.runSeeds(scenario, seed, 1, 1).failuresBySeed).isEmpty();
