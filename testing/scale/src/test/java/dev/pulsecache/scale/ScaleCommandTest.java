@@ -109,7 +109,9 @@ class ScaleCommandTest {
             "--idle=10");
 
     JsonNode cost = report.at("/faults/0/cost");
-    assertThat(cost.get("lost_checkout_seconds").asDouble()).isPositive();
+    // The figure covers 20 s, so a lasting error share sets its lower bound.
+    assertThat(cost.get("lost_checkout_seconds").asDouble())
+        .isBetween(minErrorShare, 2 + 20 * maxErrorShare);
     assertThat(cost.at("/outage/start_s").asInt()).isEqualTo(13);
     assertThat(cost.at("/outage/error_share").asDouble()).isBetween(minErrorShare, maxErrorShare);
     assertThat(cost.at("/return/start_s").asInt()).isEqualTo(17);
