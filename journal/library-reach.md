@@ -51,3 +51,15 @@ The ordinary JPA application of the tests now has two declarations in place of o
 
 A class of an unlisted library that directly extends a permitted framework gets a hook in each method. That one rule covers filters, converters and interceptors.
 It does not cover another library's lambda, whose class cannot be instrumented.
+That case and a change inside a framework, such as a new converter in a shared conversion service, have expected-failure tests in `SpringKnownIssuesTest`.
+
+## Safe code still hits
+
+One run each, on four cores of a busy machine, with no new declaration:
+
+| Check | Result |
+|---|---|
+| `examples/spring-postgres/run.sh --hit-rate` | 100.0% hits in 2,000 requests for each of the four reads |
+| `pullwick-peak.yaml --scale 0.00002 --min-instances 1 --duration 60` | 81.5% of calls saved at 24 requests/s, and none of 1,195 replies stale. The run ended inside the workload's warm-up and had no baseline, so it does not test the 96% of a warm cluster. |
+
+The cost of the further hooks at start-up and in a miss was not measured.

@@ -17,6 +17,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   BoundPropertiesTest.CatalogController.class,
   LibraryConfigurationTest.ConfiguredController.class,
   LibraryConfigurationTest.PluginConfiguration.class,
+  SpringKnownIssuesTest.IssueController.class,
+  SpringKnownIssuesTest.Greeter.class,
   AdviceTest.AdviceController.class,
   AdviceTest.RuleService.class,
   TestSecurityConfiguration.class,

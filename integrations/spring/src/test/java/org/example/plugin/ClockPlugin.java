@@ -9,6 +9,7 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.time.Year;
 import java.time.ZoneOffset;
+import org.springframework.core.convert.converter.Converter;
 import org.springframework.http.HttpRequest;
 import org.springframework.http.client.ClientHttpRequestExecution;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
@@ -16,6 +17,10 @@ import org.springframework.http.client.ClientHttpResponse;
 
 /** Another organization's plug-in for permitted frameworks. It is not instrumented. */
 public final class ClockPlugin implements Filter, ClientHttpRequestInterceptor {
+  public static Converter<String, String> createConverter() {
+    return text -> text + System.nanoTime();
+  }
+
   @Override
   public ClientHttpResponse intercept(
       HttpRequest request, byte[] body, ClientHttpRequestExecution execution) throws IOException {
