@@ -24,7 +24,7 @@ cannot distinguish that case from the one above.
 
 ## Why that outage stays
 
-It stays only for a disk that is not proven. [A later design](restart-with-a-majority.md) accepts the sync record as evidence.
+It stays only for a disk that is not proven. [A later design](restart-with-a-majority.md) keeps the evidence in the memory of the host.
 
 With C down and B restarted, A hears the same in two histories. In one, B's disk is intact. In the other, B and C elected C while A
 was cut off and acknowledged a write, and B then came back with an older disk. A and B must not serve in the second, so they cannot

@@ -14,26 +14,30 @@ Raft is safe if any two majorities share a member that remembers. Call a replica
 2. A replica that has caught up is a witness, by induction.
 3. A starting replica whose disk may be old is none. It needs 3 of its 4 peers, or both of 2. No protocol does with fewer: the two that it hears cannot tell whether it
    committed a write with the other two while they were cut off.
-4. So with a zone down, only evidence on the replica's own host can help. That is the sync record.
+4. So with a zone down, only evidence on the replica's own host can help.
 
-**What the sync record proves.** It is written after each sync and before the acknowledgement, so data that reaches its position has everything that was acknowledged, *unless the record went back
-too*. [An earlier entry](bugs/second-restart-stops-shard.md) concluded that a record can therefore never show that a disk is current. That is true of its bytes. But each way of restoring it leaves another trace:
+**What the sync record proves.** It is written after each sync and before the acknowledgement, so data that ends before its position is old. The converse holds only if the record did not go back
+too, and [nothing on a disk can show that](bugs/second-restart-stops-shard.md).
 
-| How both come back | Trace |
+**The proof.** The same position is therefore also written to a file in `/dev/shm`. It outlives the process, and no backup or disk snapshot holds it. Data that reaches it has everything that this process acknowledged.
+The file is named after the start id, and the peers know which start is the latest. It is created only once the process has caught up, or had a proof itself. The first draft wrote the evidence at each start, so an old disk
+that announced itself and crashed before it caught up would have been proven at its next start.
+
+Only a snapshot of the machine's memory defeats it. A reboot loses it, and then the shard waits for three peers or for `pulse store trust-disk`. That outage is deliberate: after a reboot,
+an intact machine and a restored one are the same bytes.
+
+## The first version was unsafe
+
+Commit `7ca86a4c` accepted the sync record itself if the file still had its creation time, and either the host had not rebooted or the record was on another file system than the data. That survived
+a reboot. A review found ordinary restores that pass it, and in which the previous release had lost nothing:
+
+| Restore | Why it passed |
 |---|---|
-| Files from a backup or a copy | The record has a later creation time, which no copying tool can set |
-| A snapshot of the volume that holds both | The host has rebooted, so its boot id differs |
-| Snapshots of two volumes | None. The documents already said to keep the record out of snapshots |
-| A snapshot with the machine's memory, or `cp` onto the existing file | None |
+| `cp -a` or `rsync --inplace` over the existing files | The creation time stays |
+| A snapshot of a volume that holds both and is not the root volume (LVM, ZFS, a Kubernetes volume) | It needs no reboot |
+| A snapshot of both volumes of a machine | It looks like a reboot |
 
-The data directory keeps the creation time and the boot id, and only from the moment at which its process has caught up. The first draft wrote them at each start. An old disk that announced itself and
-crashed before it caught up would then have been proven at its next start.
-
-The last two rows lose a write only if the peers that answer never had it, and had not seen the disk at a later index. Their pongs record that index ten times a second, so the copy
-must date from a time when they were down or cut off, or the shard was idle. Then all other holders of the write must be down. That is a fault of every replica of the shard, plus a restore against the documents.
-It is a new exception for three replicas too, and the price of this change.
-
-After a power loss, a record on another volume may be up to one writeback (30 s) behind. A copy of the data from those seconds would pass. A sync per batch would close that, and double the syncs.
+The record's change time would expose the first, and nothing exposes the third. So the rule was replaced and not repaired.
 
 ## An acknowledgement that outlives its sender
 
@@ -45,27 +49,25 @@ resets that member's match index, and abandons an election that it is counting. 
 
 ## Options
 
-Only the last was built.
+The last two were built.
 
 | Option | Verdict |
 |---|---|
 | Trust any disk, as plain Raft does | Breaks the rule that an old disk never votes |
 | Trust any record that matches | By default, record and data share the root volume. One restored virtual machine would vote |
 | A replica promises its running peers to ignore the absent ones | Safe without any record. But the promise precedes the crash only if the zone fails first, and a zone that returns just after another has failed finds no majority |
-| Compare the record's change time | Kubernetes changes it whenever it applies `fsGroup` |
-| Creation time, and boot id or a separate file system | Chosen |
-
-A reboot with record and data on one file system thus still waits for three peers. That outage is deliberate, and a second volume avoids it.
+| The record's creation time, and the boot id or a separate file system | Unsafe, as above |
+| The position in memory | Chosen. It costs one more `pwrite` per sync, and leaves a file of one page per data directory until the next reboot |
 
 ## Details
 
-- A quorum is used only after 0.5 s, and after 10 s if no peer has caught up. Without the longer wait, two copies that were restored with their records could outrun the third replica, which
-  has the write and used to expose them.
+- A quorum is used only after 0.5 s, and after 10 s if no peer has caught up. The waits date from the first version, in which two restored copies could outrun the third replica. They remain
+  as slack, and so that a joint start compares all logs.
 - A start keeps all of its earlier start ids until a start has heard from every peer, because an absent one knows an earlier id.
 - The recovery epoch, which makes the next leader drop every cached row and wait a lease, used to rise whenever two replicas recovered at once. With five, that is every return of a zone.
   It now rises only if no majority is running.
 
 ## Evidence
 
-`MajorityRestartTest` has the five ways of getting an old or empty disk, each with a write that no running peer has seen. `RandomFaultTest` also runs with five replicas and two-replica partitions.
-The protocol is argued and tested, not model-checked. A reboot is simulated by changing the stored boot id.
+`MajorityRestartTest` has four ways of getting an old or empty disk, each with a write that no running peer has seen. `RandomFaultTest` also runs with five replicas and two-replica partitions.
+The protocol is argued and tested, not model-checked. A reboot is simulated by deleting the proof. `VotingTest` has the vote that outlives its sender.

@@ -1,7 +1,11 @@
 package dev.pulsecache.cli;
 
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.launcher.AcceptLossRoute;
 import dev.pulsecache.launcher.local.LocalCluster;
 import dev.pulsecache.launcher.local.ReplicaChanges;
 import java.io.IOException;
@@ -9,12 +13,35 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The subcommands of {@code pulse store} that change the replicas of a local cluster. */
+/** The subcommands of {@code pulse store} that act on replicas. */
 final class ReplicaCommands {
   private ReplicaCommands() {}
+
+  @Command(
+      name = "trust-disk",
+      description =
+          "Lets a replica that waits after a reboot rejoin with a bare majority. If its disk is an old copy, acknowledged writes may be lost.")
+  static final class TrustDiskCommand extends AdminCommand {
+    @Parameters(paramLabel = "ID", description = "A replica id from pulse status.")
+    private String id = "";
+
+    @Override
+    int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
+      if (!(config.getProcess(id) instanceof ReplicaConfig replica)) {
+        throw new InvalidInputException(id + " is not a store replica");
+      }
+      if (!AcceptLossRoute.trustDisk(client, replica)) {
+        throw new IOException(
+            id + " has caught up, or its disk is known to be old or empty. It is unchanged.");
+      }
+      System.out.println(id + " rejoins as soon as a majority of proven disks runs.");
+      return ExitCode.OK;
+    }
+  }
 
   @Command(
       name = "add-replicas",

@@ -45,6 +45,7 @@ import picocli.CommandLine.Parameters;
       StoreCommand.BackupCommand.class,
       StoreCommand.RestoreCommand.class,
       StoreCommand.ReshardCommand.class,
+      ReplicaCommands.TrustDiskCommand.class,
       ReplicaCommands.AddCommand.class,
       ReplicaCommands.ReplaceCommand.class
     })

@@ -9,14 +9,29 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 
-/** Both ends of the request to {@linkplain StoreNode#acceptLoss run on untrusted disks}. */
+/** Both ends of the requests to {@linkplain StoreNode#acceptLoss run on untrusted disks}. */
 public final class AcceptLossRoute {
   private static final String PATH = "/store/accept-loss";
+  private static final String TRUST_PATH = "/store/trust-disk";
 
   private AcceptLossRoute() {}
 
   static void addRoute(AdminServer server, StoreNode node) {
     server.addAction(PATH, _ -> node.acceptLoss().join());
+    server.addAction(TRUST_PATH, _ -> node.trustDisk().join());
+  }
+
+  /** Calls {@link StoreNode#trustDisk}. */
+  public static boolean trustDisk(AdminClient client, ReplicaConfig replica)
+      throws IOException, InterruptedException {
+    try {
+      return client.postJson(replica.adminAddress(), TRUST_PATH, Map.of(), Boolean.class).get();
+    } catch (ExecutionException e) {
+      throw new IOException(
+          "the request to %s at %s failed: %s"
+              .formatted(replica.id(), replica.adminAddress(), e.getCause()),
+          e);
+    }
   }
 
   /** Returns false if no replica of {@code shard} was waiting for this decision. */

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     longer
  * @param snapshotThresholdBytes the least growth of the log between two snapshots
  * @param maxLogHeapBytes the heap that the entries since the last snapshot may occupy
- * @param syncRecordFile where to record each sync outside {@code dataDirectory}, or null
+ * @param syncRecordFile where to record each sync outside {@code dataDirectory}; null for no such
+ *     record and no proof
  */
 public record ReplicaSettings(
     String groupId,

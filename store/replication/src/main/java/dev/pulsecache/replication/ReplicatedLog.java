@@ -70,6 +70,16 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
+   * Lets a starting replica count itself in a bare majority, although nothing proves that its disk
+   * is not an old copy. Thread-safe.
+   *
+   * @return false if the replica has caught up, or its disk is known to be lost
+   */
+  default CompletableFuture<Boolean> trustDisk() {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /**
    * Appends {@code data}, which must not be empty, nor be modified afterwards. An entry has a fixed
    * cost far above that of its bytes, so batch writes into entries. Proposals are logged in call
    * order, and are never forwarded to another replica or retried. Callers need not wait for one

@@ -1,6 +1,5 @@
 package dev.pulsecache.replication;
 
-import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,9 +17,9 @@ class MajorityRestartTest extends GroupTestBase {
   enum DiskFault {
     EMPTY,
     OLD_DATA,
-    OLD_DATA_WITHOUT_RECORD,
-    OLD_DATA_AND_RECORD_FROM_BACKUP,
-    OLD_VOLUME
+    /** As after cp -a, rsync --inplace, or the rollback of a volume that holds both. */
+    OLD_DATA_AND_RECORD,
+    OLD_MACHINE
   }
 
   @Test
@@ -86,7 +85,7 @@ class MajorityRestartTest extends GroupTestBase {
     assertThat(group.getReplicas()).allMatch(replica -> replica.log.getRecoveryEpoch() == epoch);
   }
 
-  /** No running peer has seen the write, so only the sync record can expose the disk. */
+  /** No running peer has seen the write, so none can expose the disk. */
   @ParameterizedTest
   @EnumSource
   void unprovenDiskWaitsForThreePeers(DiskFault fault) throws IOException {
@@ -103,10 +102,8 @@ class MajorityRestartTest extends GroupTestBase {
     switch (fault) {
       case EMPTY -> group.eraseDisk("b");
       case OLD_DATA -> {}
-      case OLD_DATA_WITHOUT_RECORD -> Files.delete(record);
-      case OLD_DATA_AND_RECORD_FROM_BACKUP ->
-          Files.copy(oldRecord, record, REPLACE_EXISTING, COPY_ATTRIBUTES);
-      case OLD_VOLUME -> {
+      case OLD_DATA_AND_RECORD -> Files.write(record, Files.readAllBytes(oldRecord));
+      case OLD_MACHINE -> {
         Files.write(record, Files.readAllBytes(oldRecord));
         group.rebootHost("b");
       }
@@ -122,7 +119,24 @@ class MajorityRestartTest extends GroupTestBase {
   }
 
   @Test
-  void replacedProcessWithItsOwnRecordFormsNoMajority() throws IOException {
+  void rebootedReplicaWaitsUntilAnOperatorVouchesForItsDisk() throws IOException {
+    startFiveReplicas();
+    List.of("b", "d", "e").forEach(group::stopReplica);
+    group.rebootHost("b");
+    group.eraseDisk("d");
+    TestReplica rebooted = group.startReplica("b");
+    TestReplica erased = group.startReplica("d");
+    group.assertNeverTrue(rebooted.log::isReady);
+
+    assertThat(erased.log.trustDisk().join()).isFalse();
+    assertThat(rebooted.log.trustDisk().join()).isTrue();
+
+    group.writeValues("second");
+    group.waitForValues("first", "second");
+  }
+
+  @Test
+  void replacedProcessWithItsOwnProofFormsNoMajority() throws IOException {
     startFiveReplicas();
     group.stopReplica("e");
     group.stopReplica("b");

@@ -1,5 +1,6 @@
 package dev.pulsecache.replication;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -7,6 +8,8 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.replication.disk.DiskProof;
+import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.DevelopmentCertificates;
 import io.netty.channel.ChannelHandlerContext;
@@ -154,10 +157,12 @@ public final class TestGroup implements AutoCloseable {
         hasSyncRecords ? getSyncRecordFile(id) : null);
   }
 
-  /** Makes the sync record of the stopped replica {@code id} date from an earlier boot. */
+  /** Deletes what the stopped replica {@code id} has left in its host's memory. */
   void rebootHost(String id) throws IOException {
-    Path marker = getDataDirectory(id).resolve("needs-sync-record");
-    Files.writeString(marker, Files.readAllLines(marker).getFirst() + "\nearlier boot\n");
+    List<String> lines = Files.readAllLines(getDataDirectory(id).resolve("identity"));
+    String startIds =
+        lines.stream().filter(line -> line.startsWith("start")).collect(joining("\n"));
+    Files.delete(DiskProof.getFile(StartIds.parseLines(startIds)));
   }
 
   Path getSyncRecordFile(String id) {

@@ -192,6 +192,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     return log.acceptLoss();
   }
 
+  /** See {@link ReplicatedLog#trustDisk}. */
+  public CompletableFuture<Boolean> trustDisk() {
+    return log.trustDisk();
+  }
+
   /** See {@link ReplicatedLog#permitCreation}. */
   public void permitCreation() {
     log.permitCreation();

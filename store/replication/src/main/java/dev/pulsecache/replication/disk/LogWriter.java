@@ -33,6 +33,9 @@ public final class LogWriter implements Closeable {
   private final SyncRecord syncRecord;
   private final Queue<Append> appends = new ConcurrentLinkedQueue<>();
 
+  @GuardedBy("this")
+  private final DiskProof proof = new DiskProof();
+
   private volatile PeerIndexes peerIndexes;
   private volatile long syncedIndex;
 
@@ -146,11 +149,18 @@ public final class LogWriter implements Closeable {
         new StartHistory.Start(directory.getStartIds().getStartNumber(), getPosition(previousIds));
     StartHistory.updateStarts(directory, isDataLost ? null : start, syncRecord.readPosition());
     syncRecord.recordStart(getPosition(directory.getStartIds()), directory);
+    proof.deleteFile(previousIds);
+  }
+
+  /** Records that the log lacks nothing that its replica has ever acknowledged. */
+  public synchronized void recordProof() throws IOException {
+    proof.createFile(directory.getStartIds(), getPosition(directory.getStartIds()));
   }
 
   @Override
   public synchronized void close() throws IOException {
     try (markFile;
+        proof;
         FileChannel _ = file) {
       if (failure == null && markFile.isOpen()) {
         writeMark();
@@ -188,7 +198,9 @@ public final class LogWriter implements Closeable {
       directory.checkLocation();
       position = endPosition;
       writeMark();
-      syncRecord.writePosition(getPosition(directory.getStartIds()));
+      SyncPosition syncedPosition = getPosition(directory.getStartIds());
+      syncRecord.writePosition(syncedPosition);
+      proof.writePosition(syncedPosition);
       for (LogRecord record : records.reversed()) {
         if (record instanceof LogRecord.Entry entry) {
           syncedIndex = entry.index();

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Each start creates the file durably, and then marks the data directory as one that needs it.
  * Each batch overwrites it before the acknowledgement, without a sync, because any earlier version
  * is true as well. A power loss could tear that write, so a copy keeps the position of the start.
- *
- * <p>A record that the data matches is a {@linkplain #provesData proof} only if the two cannot have
- * been restored together. The mark in the data directory holds the evidence for that.
  */
 public final class SyncRecord implements Closeable {
   /** What a record shows about a data directory. */
@@ -42,7 +39,6 @@ public final class SyncRecord implements Closeable {
   public static final SyncRecord NONE = new SyncRecord(null, "");
 
   private static final String MARKER_FILE_NAME = "needs-sync-record";
-  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int FILE_BYTES = Integer.BYTES + SyncPosition.BYTES;
   private static final long REOPEN_INTERVAL_NS = 1_000_000_000;
 
@@ -80,39 +76,6 @@ public final class SyncRecord implements Closeable {
       return Comparison.DATA_FORKED;
     }
     return endsBefore(dataDirectory, recorded) ? Comparison.DATA_BEHIND : Comparison.CONSISTENT;
-  }
-
-  /**
-   * Returns whether data that is {@link Comparison#CONSISTENT} with {@code file} holds every sync
-   * of its replica. Restoring the record from a backup gives it another creation time. Restoring a
-   * volume that holds both the record and the data keeps that time, but needs a reboot.
-   */
-  public static boolean provesData(Path file, Path dataDirectory) throws IOException {
-    SyncPosition recorded = readPosition(file, DataDirectory.readGroupId(dataDirectory));
-    Path marker = dataDirectory.resolve(MARKER_FILE_NAME);
-    if (recorded == null
-        || recorded.startNumber() != DataDirectory.readStartNumber(dataDirectory)
-        || Files.notExists(marker)) {
-      return false;
-    }
-    String proof = new String(Files.readAllBytes(marker), UTF_8);
-    return Files.getAttribute(file, "unix:dev").equals(Files.getAttribute(marker, "unix:dev"))
-        ? proof.equals(formatCreationTime(file) + Files.readString(BOOT_ID_FILE))
-        : proof.startsWith(formatCreationTime(file));
-  }
-
-  /** Records that {@code directory} lacks nothing that its replica has ever acknowledged. */
-  public void recordProof(DataDirectory directory) throws IOException {
-    if (file != null && Files.exists(file)) {
-      DataDirectory.syncPath(
-          Files.writeString(
-              directory.resolveFile(MARKER_FILE_NAME),
-              formatCreationTime(file) + Files.readString(BOOT_ID_FILE)));
-    }
-  }
-
-  private static String formatCreationTime(Path file) throws IOException {
-    return Files.getAttribute(file, "creationTime") + "\n";
   }
 
   /**

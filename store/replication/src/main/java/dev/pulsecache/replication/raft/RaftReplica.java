@@ -206,6 +206,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Boolean> trustDisk() {
+    return loop.submit(transport.getGate()::trustDisk);
+  }
+
+  @Override
   public void permitCreation() {
     loop.execute(transport.getGate()::permitCreation);
   }

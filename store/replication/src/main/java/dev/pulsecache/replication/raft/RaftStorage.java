@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.DiskProof;
 import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.LogWriter;
 import dev.pulsecache.replication.disk.PeerIndexes;
@@ -39,6 +40,7 @@ final class RaftStorage implements RaftStore, Closeable {
   private final DataDirectory directory;
   private final TaskRunner runner;
   private final SyncRecord syncRecord;
+  private final boolean wasProvenAtStart;
   private LogWriter writer;
   private LogRecord.Vote vote;
   private @Nullable SnapshotFile snapshot;
@@ -50,8 +52,8 @@ final class RaftStorage implements RaftStore, Closeable {
     this.directory = directory;
     this.runner = runner;
     this.syncRecord = syncRecord;
+    wasProvenAtStart = DiskProof.provesState(directory, state);
     writer = new LogWriter(directory, state, syncRecord);
-
     vote = state.vote();
     snapshot = state.snapshot();
   }
@@ -82,8 +84,13 @@ final class RaftStorage implements RaftStore, Closeable {
     writer.recordStart(previousIds, isDataLost);
   }
 
+  /** See {@link DiskProof#provesState}. */
+  boolean wasProvenAtStart() {
+    return wasProvenAtStart;
+  }
+
   void recordProof() throws IOException {
-    syncRecord.recordProof(directory);
+    writer.recordProof();
   }
 
   void recordPeerIndex(String peerId, long index) {

@@ -59,12 +59,13 @@ final class RecoveryGate {
   private final Runnable joinListener;
   private final Recovery recovery;
   private final SyncRecord.Comparison syncRecord;
-  private final boolean hasProof;
+  private final boolean keepsProof;
   private final Registration registration;
   private final TaskRunner.Task dataReset;
   private List<String> peerIds;
   private @Nullable LogTail logTail;
   private boolean quarantined;
+  private boolean hasProof;
   private volatile boolean recovered;
   private long tickCount;
   private boolean isCreationPermitted;
@@ -117,10 +118,8 @@ final class RecoveryGate {
               : "it is an old copy that lacks the sync in",
           recordFile);
     }
-    hasProof =
-        recordFile != null
-            && syncRecord == SyncRecord.Comparison.CONSISTENT
-            && SyncRecord.provesData(recordFile, settings.dataDirectory());
+    keepsProof = recordFile != null;
+    hasProof = syncRecord == SyncRecord.Comparison.CONSISTENT && storage.wasProvenAtStart();
     registration =
         new Registration(localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
@@ -167,6 +166,16 @@ final class RecoveryGate {
     return true;
   }
 
+  /** Implements {@link dev.pulsecache.replication.ReplicatedLog#trustDisk}. */
+  boolean trustDisk() {
+    if (recovered || !directory.isComplete() || syncRecord != SyncRecord.Comparison.CONSISTENT) {
+      return false;
+    }
+    logger.warn("{} counts {} as proven, because an operator vouches for it", localId, directory);
+    hasProof = true;
+    return true;
+  }
+
   /** Returns whether {@code message} may be sent or received. */
   boolean isAllowed(RaftMessage message) {
     return recovered
@@ -194,6 +203,12 @@ final class RecoveryGate {
       finishRound();
     }
     requestStatuses();
+  }
+
+  private void recordProof() throws IOException {
+    if (keepsProof) {
+      storage.recordProof();
+    }
   }
 
   private boolean isGrowing() {
@@ -306,7 +321,7 @@ final class RecoveryGate {
   void checkProgress() throws IOException {
     if (!recovered && recovery.isElectable(getLastEntry())) {
       directory.markComplete();
-      storage.recordProof();
+      recordProof();
       recovered = true;
       logger.info("{} has caught up at log index {}", localId, getLastEntry().index());
     }
@@ -382,7 +397,7 @@ final class RecoveryGate {
     if (!previousIds.equals(directory.getStartIds())) {
       storage.recordStart(previousIds, !directory.isComplete() && !recovery.isGroupEmpty());
       if (isProven()) {
-        storage.recordProof();
+        recordProof();
       }
     }
   }
@@ -512,7 +527,10 @@ final class RecoveryGate {
           recovery.getPendingPeerIds(),
           network.formatMembers(),
           peerIds.size() / 2 + 1,
-          isProven() ? "which includes its own" : "and its own is not proven",
+          isProven()
+              ? "which includes its own"
+              : "and its own is not proven. If it was not restored from a copy, run pulse store trust-disk "
+                  + localId,
           unregisteredIds.isEmpty()
               ? ""
               : ". The processes of "

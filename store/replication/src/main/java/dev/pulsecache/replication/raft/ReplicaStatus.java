@@ -17,7 +17,8 @@ import java.util.List;
  * @param recoveryEpoch see {@link Recovery#getRecoveryEpoch}
  * @param members the ids and addresses of the group, as the replica is configured
  * @param logTail empty once the replica knows a start id of every peer
- * @param proven whether the replica has caught up, or its sync record proves its data
+ * @param proven whether the replica has caught up, or its data is {@linkplain
+ *     dev.pulsecache.replication.disk.DiskProof proven}
  * @param growing whether {@code members} includes some that the replica does not count yet
  */
 record ReplicaStatus(

@@ -10,7 +10,9 @@ import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
@@ -22,12 +24,15 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The votes of the real replica b, between two scripted peers. */
+/** The votes of the real replica b, between scripted peers. */
 class VotingTest {
   private static final long RETRY_INTERVAL_NS = 10_000_000;
 
@@ -36,9 +41,10 @@ class VotingTest {
   private ScriptedPeer peerA;
   private ScriptedPeer peerC;
 
-  @BeforeEach
-  void startPeers(@TempDir Path directory) throws IOException {
-    group = new TestGroup(directory, "a", "b", "c");
+  @TempDir Path directory;
+
+  private void startPeers(String... memberIds) throws IOException {
+    group = new TestGroup(directory, memberIds);
     peerA = new ScriptedPeer(group.getSettings("a"));
     peerC = new ScriptedPeer(group.getSettings("c"));
   }
@@ -51,6 +57,7 @@ class VotingTest {
 
   @Test
   void doesNotVoteTwiceInATermAfterLosingItsDisk() throws IOException {
+    startPeers("a", "b", "c");
     group.startReplica("b");
     assertThat(peerA.requestVote(4)).succeedsWithin(TestGroup.TIMEOUT);
     assertThat(peerA.requestVote(5)).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
@@ -65,6 +72,7 @@ class VotingTest {
 
   @Test
   void votesOnlyForTheMostAdvancedLogUntilItHasCaughtUp() throws IOException {
+    startPeers("a", "b", "c");
     peerA.lastEntry = new LogPosition(5, 10);
     peerC.lastEntry = new LogPosition(5, 9);
     group.startReplica("b");
@@ -83,6 +91,7 @@ class VotingTest {
 
   @Test
   void adoptsTheTermOfAPeerThatRefusesItsPreVote() throws IOException {
+    startPeers("a", "b", "c");
     peerA.preVoteRefusalTerm = 9;
     group.startReplica("b");
 
@@ -91,6 +100,7 @@ class VotingTest {
 
   @Test
   void reportsItsCreationToARetryBeforeItHasCaughtUp() throws IOException {
+    startPeers("a", "b", "c");
     peerA.isEmpty = true;
     peerC.isEmpty = true;
     var replica = group.startReplica("b");
@@ -106,6 +116,36 @@ class VotingTest {
     assertThat(replica.retryCreation()).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(false);
   }
 
+  /** The successor of a may vote again in that term, and c is the only one that knows of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAVoteOnlyIfNoOtherVoterKnowsThatItsSenderHasRestarted(boolean isRestarted)
+      throws IOException {
+    startPeers("a", "b", "c", "d", "e");
+    var peerD = new ScriptedPeer(group.getSettings("d"));
+    List.of(peerA, peerC, peerD).forEach(peer -> peer.grantsPreVotes = true);
+    var electionCount = new AtomicInteger();
+    peerA.voteRequestListener =
+        term -> {
+          electionCount.incrementAndGet();
+          peerA.grantVote(term);
+          loop.schedule(
+              () -> {
+                if (isRestarted) {
+                  peerC.startIds = peerC.startIds.withPeerId("a", new UUID(Long.MAX_VALUE, 0));
+                  peerC.sendStatus(/* round= */ 0);
+                }
+                peerC.grantVote(term);
+              },
+              RETRY_INTERVAL_NS);
+        };
+
+    group.startReplica("b");
+
+    TestGroup.waitUntil(() -> peerC.hasLeader || (isRestarted && electionCount.get() > 2));
+    assertThat(peerC.hasLeader).isEqualTo(!isRestarted);
+  }
+
   private final class ScriptedPeer implements PeerNetwork.Listener {
     private final ReplicaSettings settings;
     private final PeerNetwork network;
@@ -113,6 +153,9 @@ class VotingTest {
     private StartIds startIds = new StartIds(List.of(UUID.randomUUID()), Map.of());
     private volatile boolean isEmpty;
     private volatile boolean hasReceivedStartId;
+    private volatile boolean grantsPreVotes;
+    private volatile boolean hasLeader;
+    private volatile IntConsumer voteRequestListener = _ -> {};
     private volatile int term;
     private volatile int preVoteRefusalTerm;
     private volatile int lastPreVoteTerm;
@@ -153,41 +196,59 @@ class VotingTest {
         if (startId != null && !isEmpty) {
           startIds = startIds.withPeerId(peerId, startId);
         }
-        sendMessage(
-            new PeerMessage.StatusResponse(
-                round,
-                new ReplicaStatus(
-                    term,
-                    lastEntry,
-                    !isEmpty,
-                    false,
-                    true,
-                    0,
-                    network.formatMembers(),
-                    new Registration.State(
-                        settings.localId(), Registration.Phase.REGISTERED, startIds),
-                    ReplicaStatus.Creation.REFUSED,
-                    LogTail.EMPTY,
-                    PeerIndexes.EMPTY,
-                    /* proven= */ true,
-                    /* growing= */ false)));
+        sendStatus(round);
+      } else if (message instanceof PeerMessage.Raft(_, _, VoteRequest request, _)) {
+        voteRequestListener.accept(request.getTerm());
+      } else if (message instanceof PeerMessage.Raft(_, _, AppendEntriesRequest _, _)) {
+        hasLeader = true;
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response, _)) {
         votes.get(response.getTerm()).complete(response.isGranted());
       } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request, _)) {
         lastPreVoteTerm = request.getTerm();
-        if (request.getTerm() < preVoteRefusalTerm) {
-          sendMessage(
-              new PeerMessage.Raft(
-                  0,
-                  new byte[0],
-                  RaftModels.FACTORY
-                      .createPreVoteResponseBuilder()
-                      .setTerm(preVoteRefusalTerm)
-                      .setGranted(false)
-                      .build(),
-                  /* silenceNs= */ 0));
+        if (grantsPreVotes || request.getTerm() < preVoteRefusalTerm) {
+          sendRaftMessage(
+              RaftModels.FACTORY
+                  .createPreVoteResponseBuilder()
+                  .setTerm(Math.max(request.getTerm(), preVoteRefusalTerm))
+                  .setGranted(grantsPreVotes)
+                  .build());
         }
       }
+    }
+
+    private void sendStatus(long round) {
+      sendMessage(
+          new PeerMessage.StatusResponse(
+              round,
+              new ReplicaStatus(
+                  term,
+                  lastEntry,
+                  !isEmpty,
+                  false,
+                  true,
+                  0,
+                  network.formatMembers(),
+                  new Registration.State(
+                      settings.localId(), Registration.Phase.REGISTERED, startIds),
+                  ReplicaStatus.Creation.REFUSED,
+                  LogTail.EMPTY,
+                  PeerIndexes.EMPTY,
+                  /* proven= */ true,
+                  /* growing= */ false)));
+    }
+
+    private void grantVote(int candidateTerm) {
+      sendRaftMessage(
+          RaftModels.FACTORY
+              .createVoteResponseBuilder()
+              .setTerm(candidateTerm)
+              .setGranted(true)
+              .build());
+    }
+
+    private void sendRaftMessage(RaftMessage message) {
+      sendMessage(
+          new PeerMessage.Raft(lastEntry.index(), new byte[0], message, /* silenceNs= */ 0));
     }
 
     private void sendRequests() {
@@ -200,8 +261,7 @@ class VotingTest {
                 .setLastLogTerm(lastEntry.term())
                 .setLastLogIndex(lastEntry.index())
                 .build();
-        sendMessage(
-            new PeerMessage.Raft(lastEntry.index(), new byte[0], request, /* silenceNs= */ 0));
+        sendRaftMessage(request);
       }
     }
 
