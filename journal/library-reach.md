@@ -32,7 +32,7 @@ An instance that a run created was checked only for its supertypes, so `@JsonSer
 ## Reconfigured clients
 
 Treating each unlisted call on a client as a change would have emptied the cache at every `getDataSource()`. Refusing `JdbcTemplate` would have cost
-every JDBC application a declaration. So Spring's clients report their setters, which drops their results as a field's assignment does. Jackson 2's mapper hands out
+every JDBC application a declaration. So Spring's clients at first reported their setters, which dropped their results as a field's assignment does; [one declaration](#framework-configuration) has replaced those hooks. Jackson 2's mapper hands out
 mutable parts, such as `configOverride(...)`, so its setters are no closed set, and it needs a declaration.
 
 ## A client's own text and JSON
@@ -45,17 +45,41 @@ were rejected, because they would miss JSON and the next library.
 
 A hit compares properties and bound collections, which misses a change that is undone during one run. `modCount` does not count `set`, and a hook in `ArrayList`
 would slow the whole process. Declaring them constant would have ended the comparison too. So they need one declaration for the whole application, and are still compared.
-The ordinary JPA application of the tests now has two declarations in place of one.
+The ordinary JPA application of the tests then had two declarations in place of one.
 
 ## Plug-ins
 
 A class of an unlisted library that directly extends a permitted framework gets a hook in each method. That one rule covers filters, converters and interceptors.
-It does not cover another library's lambda, whose class cannot be instrumented.
-That case and a change inside a framework, such as a new converter in a shared conversion service, have expected-failure tests in `SpringKnownIssuesTest`.
+It did not cover another library's lambda, whose class cannot be instrumented: a converter that appended `System.nanoTime()` was cached.
+
+| Option | Assessment |
+|---|---|
+| Hook the lambda's body in the class that contains it | A method reference has no body there, and a retransformation cannot add one. |
+| Follow the fields of each framework object to its plug-ins | It does not reach the objects that only a framework holds, such as Spring MVC's converters. |
+| Rewrite the lambda's class when the JDK generates it | It misses the lambdas from before the agent, and those of a class data archive. |
+| **Refuse every run once such a class exists** | Chosen. One hook in the JDK's lambda factory and one scan of the loaded classes find them all. The cost is a declaration for a library whose lambda no cached method uses. |
+
+The rule holds for the whole process, so its tests start their own JVMs (`FirstRunTest`).
+
+## Framework configuration
+
+The setter hooks covered twelve classes, and a converter that was added to a row mapper's conversion service still gave a stale result.
+
+| Option | Assessment |
+|---|---|
+| Hook more setters | Frameworks hand out their mutable parts, such as lists of interceptors, so the setters are no closed set. |
+| Require a declaration from the runs that read a framework's object from a field | The message converter that renders a result is as mutable, and no field of the application leads to it. |
+| **Require one declaration from every run without an expiry** | Chosen. It is one condition, and made the setter hooks redundant; commit 710fb668 still has them. |
+
+The costs: every Spring application needs one line before its first hit, the ordinary JPA application has three declarations, and an application that
+declares this and still calls a setter at run time now gets stale results, where a hook dropped them before.
+
+A plug-in is recognized by a framework's type. Another library's `Supplier`, dynamic proxy, or named class that extends a framework only through that library's
+own type is not, and nothing detects it. The same declaration states that those callbacks read no changing state, so by default they cause no wrong answer.
 
 ## Safe code still hits
 
-One run each, on four cores of a busy machine, with no new declaration:
+One run each, on four cores of a busy machine, before the declaration of the frameworks' configuration existed:
 
 | Check | Result |
 |---|---|

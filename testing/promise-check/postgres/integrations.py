@@ -131,6 +131,7 @@ class SpringCluster(ExternalCluster):
             "--spring.jpa.open-in-view=false", f"--spring.flyway.enabled={instance_id == 'counters-1'}",
             "--spring.flyway.locations=filesystem:migrations", "--spring.flyway.baseline-on-migrate=true",
             "--pulse.cluster-file=cluster.yaml", f"--pulse.instance-id={instance_id}", "--pulse.data-source=dataSource",
+            "--pulse.trusted-calls=org.springframework.context.annotation.Configuration.*",
         ] for instance_id, port in self.http_ports.items()})
         self.start_arguments = ("--host", "127.0.0.2")
 

@@ -15,6 +15,8 @@ spring:
 pulse:
   cluster-file: cluster.yaml
   instance-id: ${spring.profiles.active}-0
+  # The frameworks are configured only at start-up.
+  trusted-calls: org.springframework.context.annotation.Configuration.*
 shop:
   catalog-url: http://catalog
   promotions-url: http://promotions

@@ -121,7 +121,7 @@ public final class ApplicationCode {
   }
 
   /** Returns the name of {@code type}, or that of the class that contains its lambda expression. */
-  static String getSourceClassName(Class<?> type) {
+  public static String getSourceClassName(Class<?> type) {
     int lambdaIndex = type.isHidden() ? type.getName().lastIndexOf("$$Lambda") : -1;
     return lambdaIndex < 0 ? type.getName() : type.getName().substring(0, lambdaIndex);
   }

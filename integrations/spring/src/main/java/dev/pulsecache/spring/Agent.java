@@ -161,6 +161,9 @@ final class Agent implements ClassFileTransformer {
     var _ = findTargets("", List.of("jakarta/"), null);
     instrumentation.addTransformer(this, true);
     retransformClasses(this::isTarget);
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      Plugins.recordClass(type);
+    }
   }
 
   private boolean isTarget(Class<?> type) {

@@ -78,12 +78,15 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   }
 
   private boolean reportsResult() {
-    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION || hook == Hook.BEAN_LOOKUP;
+    return hook == Hook.STATUS_CHECK
+        || hook == Hook.ID_CREATION
+        || hook == Hook.BEAN_LOOKUP
+        || hook == Hook.LAMBDA_DEFINITION;
   }
 
-  /** A constructor's receiver is initialized only then, and a setter has made its change. */
+  /** A constructor's receiver is initialized only then. */
   private boolean reportsReturn() {
-    return method.methodName().equalsString("<init>") || hook == Hook.CLIENT_CHANGE;
+    return method.methodName().equalsString("<init>");
   }
 
   private void loadArgument(CodeBuilder code) {

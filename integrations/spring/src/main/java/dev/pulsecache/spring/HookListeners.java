@@ -29,7 +29,7 @@ final class HookListeners {
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
       case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
-      case CLIENT_CHANGE -> (client, _) -> SharedFields.handleClientChange(client);
+      case LAMBDA_DEFINITION -> (_, type) -> Plugins.recordClass((Class<?>) type);
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
       case STATUS_CHECK ->

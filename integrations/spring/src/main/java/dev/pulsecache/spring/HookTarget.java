@@ -84,9 +84,7 @@ record HookTarget(Hook hook, Selector selector, String className, List<String> m
     return method.code().isPresent()
         && (name.endsWith(")")
             ? (ownName + method.methodTypeSymbol().displayDescriptor()).startsWith(name)
-            : name.endsWith("*")
-                ? ownName.startsWith(name.replace("*", ""))
-                : name.equals(ownName));
+            : name.equals(ownName));
   }
 
   /** Throws unless {@code model}, a class that this target matches, has all of its methods. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.springframework.context.annotation.Configuration;
 import org.springframework.util.ClassUtils;
 
 /**
@@ -21,6 +22,21 @@ import org.springframework.util.ClassUtils;
  * their proxies, bound collections and the objects of the key. Thread-safe.
  */
 final class RunChecker implements RunListener {
+  /** States that the application and its libraries configure the frameworks only at start-up. */
+  static final String CONFIGURATION_DECLARATION = Configuration.class.getName() + ".*";
+
+  /** Every run uses such an object, if only the message converter that renders its result. */
+  private static final Violation UNDECLARED_CONFIGURATION =
+      new Violation(
+          Violation.Kind.UNLISTED_CALL,
+          CONFIGURATION_DECLARATION,
+          ("It uses shared objects of frameworks, such as message converters, whose configuration is"
+                  + " not tracked. If they are configured only at start-up, and no callback that"
+                  + " another library gives them reads a clock or other changing state, add \"%s\""
+                  + " to pulse.trusted-calls.")
+              .formatted(CONFIGURATION_DECLARATION),
+          null);
+
   /** The members that expose the thread, or return a bean whose state is then not checked. */
   private static final Pattern UNCOVERED_CALL =
       Pattern.compile(
@@ -55,6 +71,12 @@ final class RunChecker implements RunListener {
 
   void checkEntryPoint(Object bean) {
     run.checkEntryPoint(bean);
+    if (!policy.trustsMember(CONFIGURATION_DECLARATION)) {
+      handleViolation(UNDECLARED_CONFIGURATION);
+    }
+    for (String className : Plugins.listLambdaSources()) {
+      checkUnlistedClass("A framework may have used a lambda of", className);
+    }
   }
 
   /** Lets the run read the fields of {@code value} and of its parts, which are in the key. */
@@ -164,9 +186,6 @@ final class RunChecker implements RunListener {
     }
     List<Object> delegates = SpringObjects.listDelegates(object);
     if (delegates != null && trackedObjects.add(object)) {
-      if (SpringObjects.hasSetters(object)) {
-        addFieldRead(SharedFields.getClientSettings(object));
-      }
       delegates.forEach(delegate -> checkPart(delegate, "a " + object.getClass().getName()));
     }
     return delegates != null;
@@ -228,21 +247,20 @@ final class RunChecker implements RunListener {
    * Records that a library's {@code type} has run code that an annotation or a mapping declares.
    */
   void checkDeclaredCode(Class<?> type) {
-    checkUnlistedClass("An expression or a constraint", type);
+    checkUnlistedClass("An expression or a constraint used", type.getName());
   }
 
   /** Records that a method of one of the {@link Plugins} runs. */
   void checkPlugin(Class<?> type) {
-    checkUnlistedClass("A framework", ClassUtils.getUserClass(type));
+    checkUnlistedClass("A framework used", ClassUtils.getUserClass(type).getName());
   }
 
-  private void checkUnlistedClass(String userDescription, Class<?> type) {
-    String member = type.getName() + ".*";
+  private void checkUnlistedClass(String useDescription, String className) {
+    String member = className + ".*";
     if (!policy.trustsMember(member)) {
       String message =
-          "%s used %s, which may read a clock or static state. %s"
-              .formatted(
-                  userDescription, type.getName(), Profile.SPRING.describeDeclaration(member));
+          "%s %s, which may read a clock or static state. %s"
+              .formatted(useDescription, className, Profile.SPRING.describeDeclaration(member));
       handleViolation(new Violation(Violation.Kind.UNLISTED_CALL, member, message, null));
     }
   }

@@ -22,24 +22,7 @@ final class SharedFields {
           .<Object, Map<Field, SharedField>>build()
           .asMap();
 
-  private static final Map<Object, SharedField> settingsByClient =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, SharedField>build().asMap();
-
   private SharedFields() {}
-
-  /** Returns the field that stands for all settings of a library's {@code client}. */
-  static SharedField getClientSettings(Object client) {
-    String name = "the configuration of a " + client.getClass().getName();
-    return settingsByClient.computeIfAbsent(client, _ -> SharedField.createReportedField(name));
-  }
-
-  /** Follows each {@link Hook#CLIENT_CHANGE}, on any thread. */
-  static void handleClientChange(@Nullable Object client) {
-    SharedField settings = client == null ? null : settingsByClient.get(client);
-    if (settings != null) {
-      settings.handleAssignment();
-    }
-  }
 
   static void addOwner(Object owner) {
     fieldsByOwner.putIfAbsent(owner, new ConcurrentHashMap<>());

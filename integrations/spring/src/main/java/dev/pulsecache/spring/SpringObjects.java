@@ -65,20 +65,13 @@ final class SpringObjects {
   private static final String FRAGMENT_ADVICE_CLASS =
       "org.springframework.data.repository.core.support.RepositoryFactorySupport$ImplementationMethodExecutionInterceptor";
 
-  /** These have setters, and no delegate. */
+  /** These have no delegate. */
   private static final Pattern PLAIN_CLIENT_CLASS =
       Pattern.compile(
           "org\\.springframework\\.(jdbc\\.core\\.(BeanProperty|DataClass|SingleColumn)RowMapper"
               + "|transaction\\.support\\.TransactionTemplate)");
 
   private SpringObjects() {}
-
-  /**
-   * Returns whether {@code object}, which has delegates, may report a {@link Hook#CLIENT_CHANGE}.
-   */
-  static boolean hasSetters(Object object) {
-    return !(object instanceof Advised || object instanceof Proxy);
-  }
 
   /** Returns whether a bean of the application may extend {@code type}. */
   static boolean isBaseClass(Class<?> type) {

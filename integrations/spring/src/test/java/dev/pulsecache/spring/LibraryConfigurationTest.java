@@ -23,8 +23,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.boot.http.converter.autoconfigure.ServerHttpMessageConvertersCustomizer;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
+import org.springframework.core.convert.converter.Converter;
+import org.springframework.core.convert.support.DefaultConversionService;
 import org.springframework.http.MediaType;
 import org.springframework.http.converter.json.JacksonJsonHttpMessageConverter;
+import org.springframework.jdbc.core.DataClassRowMapper;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.core.SingleColumnRowMapper;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -44,6 +47,8 @@ class LibraryConfigurationTest {
   abstract static class TariffMixIn {
     @JsonProperty private int cents;
   }
+
+  record Row(String name) {}
 
   static class PluginConfiguration {
     @Bean
@@ -79,15 +84,28 @@ class LibraryConfigurationTest {
 
     private final JdbcTemplate jdbc;
     private final SingleColumnRowMapper<Long> rowMapper = new SingleColumnRowMapper<>(Long.class);
+    private final DefaultConversionService conversions = new DefaultConversionService();
+    private final DataClassRowMapper<Row> convertingMapper = new DataClassRowMapper<>(Row.class);
     private final RestClient pluginClient;
 
     ConfiguredController(DataSource dataSource, RestClient.Builder builder) {
       jdbc = new JdbcTemplate(dataSource);
+      convertingMapper.setConversionService(conversions);
       pluginClient = builder.requestInterceptor(new ClockPlugin()).build();
     }
 
     JdbcTemplate findTemplate() {
       return jdbc;
+    }
+
+    void installConverter(Converter<String, String> converter) {
+      conversions.addConverter(String.class, String.class, converter);
+    }
+
+    @PulseCacheable
+    @GetMapping("/configured/converted")
+    String convertRow() {
+      return jdbc.queryForObject("SELECT 'text' AS name", convertingMapper).name();
     }
 
     @PulseCacheable(cacheAtCallers = true)
@@ -134,15 +152,26 @@ class LibraryConfigurationTest {
   }
 
   @Test
-  void dropsResultsWhenTemplateIsReconfigured() {
-    String target = "/configured/rows";
-    assertThat(waitForHit(back, target)).isEqualTo("[1, 2]");
-    assertThat(waitForHit(front, "/relay?path=" + target)).isEqualTo("[1, 2]");
+  void hitsWithDeclaredConfiguration() {
+    assertThat(waitForHit(back, "/configured/converted")).isEqualTo("text");
+    assertThat(waitForHit(front, "/relay?path=/configured/rows")).isEqualTo("[1, 2]");
+  }
 
-    back.getBean(ConfiguredController.class).findTemplate().setMaxRows(1);
+  @Test
+  void noticesChangeInsideFrameworkWithoutDeclaration() throws Exception {
+    try (var _ = TestServices.restartBack("--pulse.trusted-calls=brave.**,org.jooq.**")) {
+      ConfiguredController controller = back.getBean(ConfiguredController.class);
+      controller.installConverter(_ -> "old");
+      assertThat(readUncached("unlisted_call", back, "/configured/converted")).isEqualTo("old");
+      assertThat(getBody(front, "/relay?path=/configured/rows")).isEqualTo("[1, 2]");
 
-    assertThat(getBody(front, "/relay?path=" + target)).isEqualTo("[1]");
-    assertThat(waitForHit(back, target)).isEqualTo("[1]");
+      controller.installConverter(_ -> "new");
+      controller.findTemplate().setMaxRows(1);
+
+      assertThat(getBody(back, "/configured/converted")).isEqualTo("new");
+      assertThat(getBody(front, "/relay?path=/configured/rows")).isEqualTo("[1]");
+      assertThat(explainLatestCall("convertRow")).contains(RunChecker.CONFIGURATION_DECLARATION);
+    }
   }
 
   @ParameterizedTest
@@ -169,7 +198,9 @@ class LibraryConfigurationTest {
 
   @Test
   void refusesComparedValuesWithoutDeclaration() throws Exception {
-    try (var _ = TestServices.restartBack("--pulse.trusted-calls=brave.**")) {
+    try (var _ =
+        TestServices.restartBack(
+            "--pulse.trusted-calls=brave.**," + RunChecker.CONFIGURATION_DECLARATION)) {
       readUncached("shared_state", back, "/bound/limits");
       readUncached("shared_state", back, "/configured/property");
 

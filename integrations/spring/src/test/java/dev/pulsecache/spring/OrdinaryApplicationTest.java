@@ -24,10 +24,13 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.jdbc.core.simple.JdbcClient;
 
-/** Every read of an ordinary JPA application hits, with two declarations, and sees each write. */
+/** Every read of an ordinary JPA application hits, with three declarations, and sees each write. */
 class OrdinaryApplicationTest {
   private static final String DECLARATION =
-      "--pulse.trusted-calls=dev.pulsecache.rental.Rental.new," + BoundCollections.DECLARATION;
+      "--pulse.trusted-calls=dev.pulsecache.rental.Rental.new,"
+          + BoundCollections.DECLARATION
+          + ","
+          + RunChecker.CONFIGURATION_DECLARATION;
 
   private static PostgresServer server;
   private static StoreCluster cluster;

@@ -35,6 +35,7 @@ final class TestServices implements AutoCloseable {
           "org.apache.commons.lang3.builder.ToStringBuilder.reflectionToString",
           "org.jooq.**",
           "org.springframework.boot.json.**",
+          RunChecker.CONFIGURATION_DECLARATION,
           BoundCollections.DECLARATION,
           SharedSettings.DECLARATION,
           CallController.class.getName() + ".callUrl",

@@ -7,6 +7,7 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Year;
 import java.time.ZoneOffset;
 import org.springframework.core.convert.converter.Converter;
@@ -17,8 +18,8 @@ import org.springframework.http.client.ClientHttpResponse;
 
 /** Another organization's plug-in for permitted frameworks. It is not instrumented. */
 public final class ClockPlugin implements Filter, ClientHttpRequestInterceptor {
-  public static Converter<String, String> createConverter() {
-    return text -> text + System.nanoTime();
+  public static Converter<Duration, String> createConverter() {
+    return duration -> duration.plusNanos(System.nanoTime()).toString();
   }
 
   @Override
