@@ -10,6 +10,8 @@ import static dev.pulsecache.protocol.ResultState.VALID;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ final class Grantor implements ResponseTable.Owner {
 
   private static final int WIDTH = 8;
 
+  private static final int MAX_AWAITED_HOLDER_COUNT = 16;
+
   final ResponseTable<ResultState> results;
   final GrantTable grants;
   final RecordList grantsByResult;
@@ -51,6 +55,7 @@ final class Grantor implements ResponseTable.Owner {
   long revokedResultCount;
   long invalidatedGrantCount;
   long timedOutGrantCount;
+  final SequencedMap<String, Long> awaitedGrantCountsByHolder = new LinkedHashMap<>();
   int revokingResultCount;
 
   private final Manager manager;
@@ -426,12 +431,22 @@ final class Grantor implements ResponseTable.Owner {
     }
   }
 
+  private void recordAwaitedHolder(String name) {
+    awaitedGrantCountsByHolder.putLast(name, awaitedGrantCountsByHolder.getOrDefault(name, 0L) + 1);
+    if (awaitedGrantCountsByHolder.size() > MAX_AWAITED_HOLDER_COUNT) {
+      awaitedGrantCountsByHolder.pollFirstEntry();
+    }
+  }
+
   /** R7. */
   private void removeIfLapsed(int grant, long nowNs) {
     if (grants.getState(grant) != GrantState.FREE) {
       GrantorLink link = getLink(grant);
       if (grants.hasTimedOut(grant, nowNs) || link.hasLapsed(nowNs)) {
         timedOutGrantCount++;
+        if (grants.isInvalidated(grant)) {
+          recordAwaitedHolder(link.getPeerName());
+        }
         removeGrant(grant, link);
       }
     }

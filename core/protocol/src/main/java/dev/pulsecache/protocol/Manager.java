@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -223,7 +224,8 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
         holder == null ? 0 : holder.migratedEntryCount,
         grantor.results.resumedCount.get(),
         leaseFrameCount,
-        clockFrameCount);
+        clockFrameCount,
+        Map.copyOf(grantor.awaitedGrantCountsByHolder));
   }
 
   /** Called when the last grant of a revoked result is gone. */

@@ -1,5 +1,7 @@
 package dev.pulsecache.protocol;
 
+import java.util.Map;
+
 /**
  * A snapshot of one manager. The first group are gauges; the rest, from {@code revokedResultCount}
  * on, are totals since its creation.
@@ -11,6 +13,8 @@ package dev.pulsecache.protocol;
  * @param timedOutGrantCount grants removed because their lease passed without an acknowledgement
  * @param linkTimeoutCount times that a downstream link ceased to be current by lateness
  * @param migratedEntryCount entries whose dependents survived the loss of their link
+ * @param awaitedGrantCountsByHolder the invalidations that waited for the end of a lease, for the
+ *     latest holders that had any
  */
 public record ManagerStats(
     long resultBytes,
@@ -33,4 +37,5 @@ public record ManagerStats(
     long migratedEntryCount,
     long resumedResultCount,
     long leaseFrameCount,
-    long clockFrameCount) {}
+    long clockFrameCount,
+    Map<String, Long> awaitedGrantCountsByHolder) {}

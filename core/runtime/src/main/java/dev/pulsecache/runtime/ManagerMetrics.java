@@ -6,6 +6,7 @@ import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.transport.LinkStatistics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -64,7 +65,13 @@ public final class ManagerMetrics implements MeterBinder {
     meters.addCounter("revoked.results", read(ManagerStats::revokedResultCount));
     meters.addCounter("unchanged.results", read(ManagerStats::unchangedResultCount));
     meters.addCounter("invalidated.grants", read(ManagerStats::invalidatedGrantCount));
-    meters.addCounter("timed.out.grants", read(ManagerStats::timedOutGrantCount));
+    meters.addCounter(
+        "timed.out.grants",
+        read(
+            stats -> {
+              updateHolderCounters(registry, stats.awaitedGrantCountsByHolder().keySet());
+              return stats.timedOutGrantCount();
+            }));
     meters.addCounter("evictions", read(ManagerStats::evictionCount));
     meters.addCounter("link.timeouts", read(ManagerStats::linkTimeoutCount));
     meters.addCounter("lease.frames", read(ManagerStats::leaseFrameCount));
@@ -72,6 +79,23 @@ public final class ManagerMetrics implements MeterBinder {
     meters.addCounter("link.sent.frames", links::getSentFrameCount);
     meters.addCounter("link.sent.bytes", links::getSentByteCount);
     meters.addCounter("link.writes", links::getWriteCount);
+  }
+
+  /** A counter appears in the scrape after the one that finds its holder. */
+  private void updateHolderCounters(MeterRegistry registry, Set<String> holders) {
+    registry.find("pulse.awaited.grants").meters().stream()
+        .filter(meter -> !holders.contains(meter.getId().getTag("holder")))
+        .forEach(registry::remove);
+    for (String holder : holders) {
+      if (registry.find("pulse.awaited.grants").tag("holder", holder).meter() == null) {
+        new Meters(registry)
+            .addCounter(
+                "awaited.grants",
+                read(stats -> stats.awaitedGrantCountsByHolder().getOrDefault(holder, 0L)),
+                "holder",
+                holder);
+      }
+    }
   }
 
   private LongSupplier read(ToLongFunction<ManagerStats> field) {

@@ -4,7 +4,7 @@ package dev.pulsecache.dashboard;
  * A time series, reduced to the labels that the page distinguishes.
  *
  * @param endpoint empty for a figure of a whole process. All shards are the service {@link #STORE}.
- * @param name the metric, and after a colon its status, reason, mode or bucket limit
+ * @param name the metric, and after a colon its status, reason, mode, holder or bucket limit
  */
 record Figure(String endpoint, String name, boolean isCounter) {
   static final String STORE = "$store";
@@ -15,6 +15,7 @@ record Figure(String endpoint, String name, boolean isCounter) {
         series.getLabel("status")
             + series.getLabel("reason")
             + series.getLabel("mode")
+            + series.getLabel("holder")
             + series.getLabel("le");
     return new Figure(
         endpoint.startsWith(STORE) ? STORE + endpoint.substring(endpoint.indexOf('.')) : endpoint,

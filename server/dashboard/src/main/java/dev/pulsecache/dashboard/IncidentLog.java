@@ -26,6 +26,7 @@ final class IncidentLog {
     UNREACHABLE,
     NOT_READY,
     AUDIT_FAILED,
+    WRITES_WAITED,
     REQUESTS_STALLED,
     REQUESTS_FAILING,
     LEASE_OVERDUE
@@ -57,6 +58,10 @@ final class IncidentLog {
         .forEach(zone -> recordCondition(Kind.ZONE_DOWN, "", zone.name()));
     checkProcesses(monitors);
     checkShards(monitors);
+    ClusterFigures.sumAll(figures.byService.values())
+        .getByQualifier("awaited_grants_total")
+        .keySet()
+        .forEach(holder -> recordCondition(Kind.WRITES_WAITED, "", holder));
     checkEndpoints(figures);
     for (Incident incident : List.copyOf(activeIncidents.values())) {
       if (nowMs - incident.lastSeenMs > MAX_GAP_MS) {

@@ -10,6 +10,7 @@ const INCIDENT_TITLES = {
   UNREACHABLE: 'Unreachable',
   NOT_READY: 'Not ready',
   AUDIT_FAILED: 'Audit failed, caching stopped',
+  WRITES_WAITED: 'Writes waited for the lease of a process',
   REQUESTS_STALLED: 'Requests stalled',
   REQUESTS_FAILING: 'Requests failing',
   LEASE_OVERDUE: 'Waiting for a lease from a callee',

@@ -93,6 +93,7 @@ public class LiveClusterTest extends BrowserTestBase {
         application: {class: "%s"}
         audit_sample_rate: 0
         request_timeout: 2s
+        lease: {duration: 4s} # A stall of the test machine must not suspend results.
         memory: {results: 1MiB}
         cache_modes: {gateway.get_shadowed: shadow}
         services: {gateway: {entry: true}, cart: {}, pricing: {}}
@@ -109,10 +110,23 @@ public class LiveClusterTest extends BrowserTestBase {
       checkSavedCalls();
       checkHotKeys();
       checkMissCauses();
+      checkAwaitedProcess();
       checkSwitchedOffEndpoint();
       checkTimeouts();
       checkStoreOutage();
     }
+  }
+
+  private void checkAwaitedProcess() throws Exception {
+    waitUntilCartsHit();
+    cluster.pauseProcess("pricing-0");
+    setPrice("milk").join();
+    waitUntil(
+        () ->
+            assertThat(getText("incidents"))
+                .contains("Writes waited for the lease of a process: pricing-0"));
+    cluster.resumeProcess("pricing-0");
+    waitUntilCartsHit();
   }
 
   private void checkTimeouts() {
