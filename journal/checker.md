@@ -66,6 +66,31 @@ that no witness shows, k of them have m^k candidate values for m in-doubt puts, 
 The two changes were not measured separately. The first only removes candidates, so it also finds violations that were missed. The second
 runs last and tries a subset of the values that the exhaustive search would, so it accepts nothing that a larger budget would reject.
 
+## The services' put logs
+
+Collapsed clusters still left 30 to 1,300 replies undecided per run. Those histories were not kept, and a collapse of 85 s on three cores left none, so
+the figures are from the reference executor: `pullwick-peak` at scale 0.002, 6,400 requests/s, 100 ms per row access, 97% of the writes in doubt, three shared cores.
+A cart then has dozens of consecutive versions that no witness shows. Stack samples of a 40 s history showed the beam search for the first 12 s, and then the large searches;
+the check was stopped after 100 s. Neither the values nor the commit times of those versions are known, and no better guess removes that.
+
+| Option | Outcome |
+|---|---|
+| A wider beam, or larger budgets | Not built. The candidates grow as m^k. |
+| Keep a timed-out connection open for its late reply | Not built. A 504 has no witness. |
+| The last values of a row in the row itself | Not built. It changes the bytes that the benchmark moves. |
+| **The service that sent a put logs what the store answered** | Chosen. The put usually succeeds although its request is late. |
+
+| 15 s, 82,354 replies | Undecided | Time |
+|---|--:|--:|
+| No log | NOLOG |
+| 90% of the puts logged | 0 | 3.8 s |
+| All logged | 0 | 3.5 s |
+
+The log only removes candidates and narrows intervals, so it accepts no reply that a complete search would have rejected. It finds more: a stale read of
+an in-doubt write that only a service saw complete, and the loss of such a write. A logged version must still be explained by a client's write. The first design
+rejected a log at the store because a crash loses its tail; here a lost log only returns the checker to guessing. Times are converted with the round trip of each fetch
+and 0.1% of drift, so it also works across hosts.
+
 ## 100 million replies
 
 A check of 47 million replies had exhausted a 32 GiB machine, so packing the row timelines into arrays looked necessary. It was not. That check ran

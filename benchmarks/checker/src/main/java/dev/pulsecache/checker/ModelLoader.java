@@ -58,6 +58,13 @@ final class ModelLoader {
         }
         case Event.InDoubtWrite write ->
             failedWrites.add(new FailedWrite(write.invocation(), block.createWindow(write)));
+        case Event.LoggedPut logged ->
+            model
+                .getOrCreateTimeline(logged.put().row())
+                .addLoggedPut(
+                    logged.put(),
+                    block.clock().toEarliestNs(logged.startNs()),
+                    block.clock().toLatestNs(logged.endNs()));
         case Event.FinalRow row ->
             model.getOrCreateTimeline(row.row()).setFinalVersion(row.version(), row.value());
         case Event.MemorySample sample -> checkMemory(sample);

@@ -29,19 +29,31 @@ final class RowTimeline {
   }
 
   synchronized void addPut(Witness.Put put, Window window) {
-    if (!addValue(put.oldVersion(), put.oldValue())
-        || !addValue(put.getNewVersion(), put.newValue())) {
-      return;
-    }
-    Version version = getVersion((int) put.getNewVersion());
-    version.latestCommitNs = Math.min(version.latestCommitNs, window.endNs());
-    if (put.changesValue()) {
+    if (tryAddVersions(put, window.startNs(), window.endNs()) && put.changesValue()) {
+      Version version = getVersion((int) put.getNewVersion());
       if (version.writer != null) {
         reportContradiction("two acknowledged puts wrote version " + put.getNewVersion());
       }
       version.writer = window;
-      version.earliestCommitNs = window.startNs();
     }
+  }
+
+  /** Narrows values and commit times. An acknowledged or in-doubt write must still explain them. */
+  synchronized void addLoggedPut(Witness.Put put, long startNs, long endNs) {
+    var _ = tryAddVersions(put, startNs, endNs);
+  }
+
+  private boolean tryAddVersions(Witness.Put put, long startNs, long endNs) {
+    if (!addValue(put.oldVersion(), put.oldValue())
+        || !addValue(put.getNewVersion(), put.newValue())) {
+      return false;
+    }
+    Version version = getVersion((int) put.getNewVersion());
+    version.latestCommitNs = Math.min(version.latestCommitNs, endNs);
+    if (put.changesValue()) {
+      version.earliestCommitNs = Math.max(version.earliestCommitNs, startNs);
+    }
+    return true;
   }
 
   synchronized void setFinalVersion(long number, Value value) {

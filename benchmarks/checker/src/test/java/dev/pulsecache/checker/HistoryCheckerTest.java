@@ -65,6 +65,24 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void loggedPutBoundsTheCommitOfAnInDoubtWrite() throws IOException {
+    Event write = new Event.InDoubtWrite(createCall("increment", 0), 10);
+    Event put = new Event.LoggedPut(createPut(0, 0, 0, 1).puts().getFirst(), 40, 50);
+    Event row = createFinalRow(0, 1, 1);
+    assertViolations(List.of(), write, put, row, createRead(45, 46, 0), createRead(47, 48, 1));
+    assertViolations(List.of(FRESHNESS), write, put, row, createRead(51, 60, 0));
+    assertViolations(List.of(FRESHNESS), write, put, row, createRead(20, 39, 1));
+  }
+
+  @Test
+  void loggedPutNeedsAWriteThatExplainsItAndMustNotBeLost() throws IOException {
+    Event put = new Event.LoggedPut(createPut(0, 0, 0, 1).puts().getFirst(), 40, 50);
+    assertViolations(List.of(DURABILITY), put, createFinalRow(0, 1, 1));
+    assertViolations(
+        List.of(DURABILITY), put, new Event.InDoubtWrite(createCall("increment", 0), 10));
+  }
+
+  @Test
   void readCannotSeeFutureWrite() throws IOException {
     assertViolations(
         List.of(FRESHNESS),

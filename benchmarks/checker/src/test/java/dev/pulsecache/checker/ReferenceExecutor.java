@@ -32,8 +32,13 @@ final class ReferenceExecutor {
    * @param meanDelayNs the mean delay before and after each row access
    * @param failureShare the share of writes that time out; their steps run late or never
    * @param ttlNs for how long the result of a read is reused; 0 is a correct system
+   * @param loggedShare the share of puts that are in a service's log
    */
-  record Settings(long meanDelayNs, double failureShare, long ttlNs) {}
+  record Settings(long meanDelayNs, double failureShare, long ttlNs, double loggedShare) {
+    Settings(long meanDelayNs, double failureShare, long ttlNs) {
+      this(meanDelayNs, failureShare, ttlNs, 0);
+    }
+  }
 
   private record Timer(long timeNs, CompletableFuture<Void> future) {}
 
@@ -247,6 +252,10 @@ final class ReferenceExecutor {
     var applied =
         new Witness.Put(old.row(), old.version(), old.value(), put.value().evaluate(bindings));
     rows.put(old.row(), new Event.FinalRow(old.row(), applied.getNewVersion(), applied.newValue()));
+    if (settings.loggedShare > 0 && random.nextDouble() < settings.loggedShare) {
+      history.accept(
+          new Event.LoggedPut(applied, nowNs - settings.meanDelayNs, nowNs + settings.meanDelayNs));
+    }
     branch.witness = branch.witness.concat(new Witness(List.of(applied), List.of()));
   }
 

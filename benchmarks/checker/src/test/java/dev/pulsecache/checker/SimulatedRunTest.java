@@ -72,6 +72,21 @@ class SimulatedRunTest {
     assertThat(report.ambiguousCount()).isGreaterThan(10_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1000, true"})
+  void decidesEveryReplyWhileNearlyAllWritesAreInDoubt(long ttlMs, boolean isViolationExpected)
+      throws IOException {
+    String text = readWorkload("pullwick-peak").replace("USERS: 1000000", "USERS: 10000");
+    CheckReport report =
+        runAndCheck(
+            text,
+            new Settings(20 * MILLISECOND_NS, 0.97, ttlMs * MILLISECOND_NS, 0.95),
+            1,
+            4 * SECOND_NS);
+    assertThat(report.checkedCount()).isEqualTo(report.replyCount()).isGreaterThan(10_000);
+    assertThat(!report.examples().isEmpty()).isEqualTo(isViolationExpected);
+  }
+
   @Test
   void countsUncachedHandlerRuns() throws IOException {
     CheckReport report =

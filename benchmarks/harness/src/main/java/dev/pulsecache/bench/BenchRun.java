@@ -168,6 +168,9 @@ record BenchRun(
       setup.progressLog.accept("reading the final state");
       var finalState = new FinalStateRecorder(workload, history);
       List<String> failures = new ArrayList<>(finalState.replayRecentReads(generator, endS));
+      if (generator.getStatistics().getWindow(0, endS + 1).getErrorShare() > 0) {
+        finalState.recordLoggedPuts(inspector, servers.getConfig(), clock);
+      }
       finalState.recordFinalRows(inspector, setup.deployment.codec());
       failures.addAll(FaultOutcome.describeFailures(faults));
       failures.addAll(servers.describeExitedProcesses());

@@ -15,6 +15,12 @@ public sealed interface Event {
   /** A write that was sent and failed, unless it was refused with status 503. */
   record InDoubtWrite(Invocation invocation, long sentNs) implements Event {}
 
+  /**
+   * A put that the store acknowledged to a service, whether or not its request succeeded. It was
+   * sent after {@code startNs}, and acknowledged before {@code endNs}.
+   */
+  record LoggedPut(Witness.Put put, long startNs, long endNs) implements Event {}
+
   /** The reply to a read that was sent again after traffic and faults ended. */
   record QuiescentReply(Reply reply) implements Event {}
 

@@ -10,6 +10,7 @@ final class EventCodec {
   private static final int FINAL_ROW = 3;
   private static final int MEMORY_SAMPLE = 4;
   private static final int OUT_OF_MEMORY = 5;
+  private static final int LOGGED_PUT = 6;
 
   private EventCodec() {}
 
@@ -19,6 +20,12 @@ final class EventCodec {
       case Event.QuiescentReply quiescent -> writeReply(QUIESCENT_REPLY, quiescent.reply(), output);
       case Event.InDoubtWrite write ->
           writeRequest(IN_DOUBT_WRITE, write.invocation(), write.sentNs(), output);
+      case Event.LoggedPut logged -> {
+        output.writeLong(LOGGED_PUT);
+        logged.put().writeTo(output);
+        output.writeLong(logged.startNs());
+        output.writeLong(logged.endNs() - logged.startNs());
+      }
       case Event.FinalRow row -> {
         output.writeLong(FINAL_ROW);
         row.row().writeTo(output);
@@ -46,6 +53,7 @@ final class EventCodec {
       case QUIESCENT_REPLY -> new Event.QuiescentReply(readReply(input, workload));
       case IN_DOUBT_WRITE ->
           new Event.InDoubtWrite(readInvocation(input, workload), input.readLong());
+      case LOGGED_PUT -> readLoggedPut(input);
       case FINAL_ROW ->
           new Event.FinalRow(RowId.readFrom(input), input.readLong(), input.readValue());
       case MEMORY_SAMPLE ->
@@ -69,6 +77,12 @@ final class EventCodec {
     output.writeLong(reply.receivedNs() - reply.sentNs());
     output.writeValue(reply.result());
     reply.witness().writeTo(output);
+  }
+
+  private static Event.LoggedPut readLoggedPut(ValueReader input) {
+    Witness.Put put = Witness.Put.readFrom(input);
+    long startNs = input.readLong();
+    return new Event.LoggedPut(put, startNs, startNs + input.readLong());
   }
 
   private static Invocation readInvocation(ValueReader input, Workload workload) {

@@ -35,6 +35,17 @@ public record Witness(List<Put> puts, List<Long> draws) {
     public long getNewVersion() {
       return changesValue() ? oldVersion + 1 : oldVersion;
     }
+
+    void writeTo(ValueWriter output) {
+      row.writeTo(output);
+      output.writeLong(oldVersion);
+      output.writeValue(oldValue);
+      output.writeValue(newValue);
+    }
+
+    static Put readFrom(ValueReader input) {
+      return new Put(RowId.readFrom(input), input.readLong(), input.readValue(), input.readValue());
+    }
   }
 
   /** Returns the value of {@code random()} for {@code draw}. */
@@ -64,12 +75,7 @@ public record Witness(List<Put> puts, List<Long> draws) {
 
   public void writeTo(ValueWriter output) {
     output.writeLong(puts.size());
-    for (Put put : puts) {
-      put.row.writeTo(output);
-      output.writeLong(put.oldVersion);
-      output.writeValue(put.oldValue);
-      output.writeValue(put.newValue);
-    }
+    puts.forEach(put -> put.writeTo(output));
     output.writeLong(draws.size());
     draws.forEach(output::writeLong);
   }
@@ -77,8 +83,7 @@ public record Witness(List<Put> puts, List<Long> draws) {
   public static Witness readFrom(ValueReader input) {
     List<Put> puts = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      puts.add(
-          new Put(RowId.readFrom(input), input.readLong(), input.readValue(), input.readValue()));
+      puts.add(Put.readFrom(input));
     }
     List<Long> draws = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {

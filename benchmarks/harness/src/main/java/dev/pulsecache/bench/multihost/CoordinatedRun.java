@@ -74,11 +74,14 @@ final class CoordinatedRun {
       try (var server = new CoordinatorServer(plan, config, directory, barriers, monitor)) {
         try {
           startServers(inspector);
-          followTraffic(server.startClock(), monitor);
+          RunClock clock = server.startClock();
+          followTraffic(clock, monitor);
           collectStatistics(monitor);
           waitForAll(Stage.REPLAYED, plan.listGenerators(), GENERATOR_TIMEOUT);
           progressLog.accept("reading the final rows");
-          new FinalStateRecorder(workload, history).recordFinalRows(inspector, plan.codec());
+          var finalState = new FinalStateRecorder(workload, history);
+          finalState.recordLoggedPuts(inspector, config, clock);
+          finalState.recordFinalRows(inspector, plan.codec());
           barriers.openBarrier(Stage.REPLAYED);
           collectHistories(monitor);
         } catch (IOException | InvalidInputException e) {

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.process;
 
+import dev.pulsecache.bench.service.PutLog;
 import dev.pulsecache.bench.service.TtlCache;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.launcher.PulseProcess;
@@ -14,6 +15,9 @@ public final class BenchRoutes {
 
   /** POST an encoded key to a store replica: a page of the rows after that key. */
   public static final String ROWS = "/bench/rows";
+
+  /** POST to a service instance: removes and returns a page of its {@link PutLog}. */
+  public static final String PUTS = "/bench/puts";
 
   /** POST to a service instance: drops every cached result. */
   public static final String CLEAR_CACHE = "/bench/clear-cache";
@@ -40,6 +44,7 @@ public final class BenchRoutes {
     process
         .findServiceNode()
         .ifPresent(node -> server.addAction(CLEAR_CACHE, _ -> clearCache(node, ttlCache)));
+    server.addAction(PUTS, _ -> PutLog.INSTANCE.removePage());
     if (faults != null) {
       server.addAction(
           FAULT,

@@ -179,6 +179,7 @@ final class Interpreter {
     ListValue key = Expression.evaluateAll(put.key(), bindings);
     PutFunction<?, ?, ?> update = schema.getPutFunction(put);
     long randomSeed = update.usesRandom ? drawRandom() : 0;
+    var putListener = environment.startPut();
     var future = update.startUpdate((WriteContext) context, key, bindings, randomSeed);
     return new Remote(
         () -> {
@@ -190,6 +191,7 @@ final class Interpreter {
                   old.version(),
                   old.value(),
                   change.newValue());
+          putListener.accept(applied);
           return new CallResult(old.value(), new Witness(List.of(applied), List.of()));
         });
   }
