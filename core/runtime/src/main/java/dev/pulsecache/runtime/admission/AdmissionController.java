@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class AdmissionController {
   /** Fewer requests than this in a whole cluster overload nothing, however slow it is. */
-  private static final double MIN_CLUSTER_LIMIT = 16;
+  private static final double MIN_CLUSTER_LIMIT = 32;
 
   /** A new JVM is slow at any load, and a low limit would only take away its batching. */
   private static final double WARM_UP_CLUSTER_LIMIT = 256;
@@ -114,6 +114,10 @@ public final class AdmissionController {
     return permit;
   }
 
+  int getInstanceCount() {
+    return instanceCount;
+  }
+
   boolean isWarmingUp() {
     return isWarmingUp;
   }
@@ -140,7 +144,17 @@ public final class AdmissionController {
         !isShedding && admittedCount < MAX_WARM_UP_REQUEST_COUNT && isCompilerBusy.getAsBoolean();
     double minLimit = (isWarmingUp ? WARM_UP_CLUSTER_LIMIT : MIN_CLUSTER_LIMIT) / instanceCount;
     int higherSlotCount = 0;
-    for (CriticalityClass next : classesByRank) {
+    for (int index = 0; index < classesByRank.size(); index++) {
+      CriticalityClass next = classesByRank.get(index);
+      List<Limiter> congestedLowerLimiters =
+          classesByRank.stream()
+              .skip(index + 1)
+              .map(lower -> lower.sharedLimiter)
+              .filter(lower -> lower.hasRecentDelays(nowNs))
+              .toList();
+      next.sharedLimiter.delayThreshold.setExtended(
+          congestedLowerLimiters.stream().anyMatch(lower -> lower.limit.isAboveMinimum()));
+      next.updateIsolation(!congestedLowerLimiters.isEmpty(), nowNs);
       next.finishInterval(Math.max(minLimit, higherSlotCount / STARVATION_DIVISOR), nowNs);
       higherSlotCount += next.sharedLimiter.getSlotCount();
     }

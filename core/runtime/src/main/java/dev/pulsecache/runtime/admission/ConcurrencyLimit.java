@@ -52,6 +52,10 @@ final class ConcurrencyLimit {
     return limit;
   }
 
+  boolean isAboveMinimum() {
+    return limit > minLimit;
+  }
+
   void setMinimum(double newMinLimit) {
     minLimit = newMinLimit;
   }

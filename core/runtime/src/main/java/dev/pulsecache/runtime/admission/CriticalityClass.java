@@ -45,13 +45,30 @@ final class CriticalityClass {
   }
 
   void finishInterval(double minLimit, long nowNs) {
-    updateIsolation(nowNs);
     sharedLimiter.finishInterval(minLimit, nowNs);
-    isolatedLimiters.forEach(limiter -> limiter.finishInterval(minLimit / 2, nowNs));
+    isolatedLimiters.forEach(limiter -> limiter.finishInterval(minLimit / 4, nowNs));
     queues.values().forEach(queue -> queue.finishInterval(nowNs));
   }
 
-  private void updateIsolation(long nowNs) {
+  /**
+   * In a general overload, the slowest endpoint is delayed first, but has no bottleneck of its own.
+   */
+  void updateIsolation(boolean isLowerClassCongested, long nowNs) {
+    boolean isOverloadGeneral = isLowerClassCongested || sharedLimiter.isShedding();
+    isolatedLimiters.removeIf(
+        limiter -> {
+          boolean isObsolete = isOverloadGeneral || !limiter.hasRecentDelays(nowNs);
+          if (isObsolete) {
+            sharedLimiter.takeQueues(limiter);
+          }
+          return isObsolete;
+        });
+    if (!isOverloadGeneral) {
+      isolateDelayedQueues(nowNs);
+    }
+  }
+
+  private void isolateDelayedQueues(long nowNs) {
     double delayedCount = 0;
     double sampleCount = 0;
     for (EndpointQueue queue : sharedLimiter.queues) {
@@ -66,15 +83,6 @@ final class CriticalityClass {
         isolatedLimiters.add(sharedLimiter.isolateQueue(queue, nowNs));
       }
     }
-    boolean isOverloadGeneral = sharedLimiter.isShedding();
-    isolatedLimiters.removeIf(
-        limiter -> {
-          boolean isObsolete = isOverloadGeneral || !limiter.hasRecentDelays(nowNs);
-          if (isObsolete) {
-            sharedLimiter.takeQueues(limiter);
-          }
-          return isObsolete;
-        });
   }
 
   void refuseWaitingRequests() {

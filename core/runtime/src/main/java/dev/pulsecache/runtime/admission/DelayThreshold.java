@@ -9,12 +9,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
  */
 final class DelayThreshold {
   private static final int LATENCY_MULTIPLIER = 40;
-  private static final long MIN_NS = 20_000_000;
+  private static final long MIN_NS = 30_000_000;
   private static final long MAX_NS = 250_000_000;
+
+  private static final int EXTENSION_FACTOR = 3;
 
   private final LongArrayFIFOQueue startTimesNs = new LongArrayFIFOQueue();
   private final int delayFactor;
   private long thresholdNs = MIN_NS;
+  private boolean isExtended;
 
   DelayThreshold(int delayFactor) {
     this.delayFactor = delayFactor;
@@ -25,8 +28,13 @@ final class DelayThreshold {
         isWarmingUp ? MAX_NS : Math.clamp(LATENCY_MULTIPLIER * networkLatencyNs, MIN_NS, MAX_NS);
   }
 
+  /** Extends the threshold while a lower criticality can still relieve the same congestion. */
+  void setExtended(boolean newIsExtended) {
+    isExtended = newIsExtended;
+  }
+
   boolean isExceeded(long ageNs) {
-    return ageNs >= thresholdNs * delayFactor;
+    return ageNs >= thresholdNs * delayFactor * (isExtended ? EXTENSION_FACTOR : 1);
   }
 
   void recordStart(long nowNs) {

@@ -230,6 +230,7 @@ final class Limiter {
     overload.recordQueue(
         longestWaitNs / tolerance.delayFactor(),
         waitingCount,
+        controller.getInstanceCount(),
         nowNs < evidenceEndNs && !controller.isWarmingUp(),
         nowNs);
     serveQueues(nowNs);

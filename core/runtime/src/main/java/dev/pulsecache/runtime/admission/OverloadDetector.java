@@ -12,16 +12,27 @@ final class OverloadDetector {
   /** A queue with shorter waits is ignored. */
   private static final long SHORT_WAIT_NS = 50_000_000;
 
-  // A burst that grows beyond either of these is sustained overload.
-  private static final long MAX_BURST_WAIT_NS = 1_000_000_000;
+  // A queue is sustained overload if it grows beyond the first two of these, or the third.
+  private static final long MAX_BURST_NS = 1_000_000_000;
+  private static final long MAX_BURST_WAIT_NS = 100_000_000;
   private static final int MAX_BURST_COUNT = 2048;
 
+  /**
+   * Clients that wait for their answers also move between queues, so a smaller total is no
+   * overload.
+   */
+  private static final int MIN_CLUSTER_WAITING_COUNT = 256;
+
   /** A queue grows if it has exceeded its previous peak by an eighth within this period. */
-  private static final long GROWTH_PERIOD_NS = 250_000_000;
+  private static final long GROWTH_PERIOD_NS = 500_000_000;
 
   /** Shedding ends this long after the last refusal. */
   private static final long RECOVERY_PERIOD_NS = 1_000_000_000;
 
+  /** For this long after shedding, a new queue is the same overload and no burst. */
+  private static final long RELAPSE_PERIOD_NS = 5_000_000_000L;
+
+  private long lastShortWaitNs;
   private int growthThresholdCount;
   private long growthEndNs = Long.MIN_VALUE;
   private long sheddingEndNs = Long.MIN_VALUE;
@@ -41,16 +52,26 @@ final class OverloadDetector {
   }
 
   /** Call it at every tick. A stall also forms a queue, but is not {@code isCongested}. */
-  void recordQueue(long longestWaitNs, int waitingCount, boolean isCongested, long nowNs) {
+  void recordQueue(
+      long longestWaitNs, int waitingCount, int instanceCount, boolean isCongested, long nowNs) {
     isShedding = nowNs < sheddingEndNs;
     if (longestWaitNs <= SHORT_WAIT_NS) {
+      lastShortWaitNs = nowNs;
       growthThresholdCount = waitingCount;
-    } else if (waitingCount > growthThresholdCount) {
+      return;
+    }
+    boolean isSustained = nowNs < sheddingEndNs + RELAPSE_PERIOD_NS;
+    if (waitingCount > growthThresholdCount) {
       growthThresholdCount = waitingCount + waitingCount / 8;
       growthEndNs = nowNs + GROWTH_PERIOD_NS;
-      if (isCongested && (longestWaitNs > MAX_BURST_WAIT_NS || waitingCount > MAX_BURST_COUNT)) {
-        recordRefusal(nowNs);
-      }
+      isSustained |=
+          waitingCount > MAX_BURST_COUNT
+              || (nowNs - lastShortWaitNs > MAX_BURST_NS
+                  && longestWaitNs > MAX_BURST_WAIT_NS
+                  && waitingCount * instanceCount > MIN_CLUSTER_WAITING_COUNT);
+    }
+    if (isSustained && isCongested) {
+      recordRefusal(nowNs);
     }
   }
 }

@@ -11,8 +11,8 @@ import dev.pulsecache.api.Criticality;
 record Tolerance(int delayFactor, double delayedShare) {
   private static final Tolerance LOW = new Tolerance(1, 0.1);
   private static final Tolerance NORMAL = new Tolerance(1, 0.4);
-  private static final Tolerance HIGH = new Tolerance(5, 0.4);
-  private static final Tolerance CRITICAL = new Tolerance(15, 0.4);
+  private static final Tolerance HIGH = new Tolerance(4, 0.4);
+  private static final Tolerance CRITICAL = new Tolerance(12, 0.4);
 
   static Tolerance of(Criticality criticality) {
     return switch (criticality) {

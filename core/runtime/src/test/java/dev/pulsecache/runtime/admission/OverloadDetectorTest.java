@@ -12,8 +12,8 @@ class OverloadDetectorTest {
   @CsvSource({
     "1500, 0, true, false",
     "1500, -2, true, false",
-    "500, 5, true, false",
-    "500, 10, true, true",
+    "80, 5, true, false",
+    "80, 10, true, true",
     "1500, 10, true, true",
     "1500, 10, false, false"
   })
@@ -22,7 +22,7 @@ class OverloadDetectorTest {
     var detector = new OverloadDetector();
     for (int tick = 1; tick <= 200; tick++) {
       detector.recordQueue(
-          waitMs * 1_000_000, 1000 + tick * growthPerTick, isCongested, tick * TICK_NS);
+          waitMs * 1_000_000, 1000 + tick * growthPerTick, 1, isCongested, tick * TICK_NS);
     }
 
     assertThat(detector.isShedding()).isEqualTo(isExpected);
