@@ -82,7 +82,7 @@ the check was stopped after 100 s. Neither the values nor the commit times of th
 
 | 15 s, 82,354 replies | Undecided | Time |
 |---|--:|--:|
-| No log | NOLOG |
+| No log | Not finished | Stopped after 60 s |
 | 90% of the puts logged | 0 | 3.8 s |
 | All logged | 0 | 3.5 s |
 

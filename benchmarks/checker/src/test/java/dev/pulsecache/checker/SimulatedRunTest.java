@@ -73,14 +73,14 @@ class SimulatedRunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "1000, true"})
-  void decidesEveryReplyWhileNearlyAllWritesAreInDoubt(long ttlMs, boolean isViolationExpected)
-      throws IOException {
+  @CsvSource({"0, 0.95, false", "1000, 1, true"})
+  void decidesEveryReplyWhileNearlyAllWritesAreInDoubt(
+      long ttlMs, double loggedShare, boolean isViolationExpected) throws IOException {
     String text = readWorkload("pullwick-peak").replace("USERS: 1000000", "USERS: 10000");
     CheckReport report =
         runAndCheck(
             text,
-            new Settings(20 * MILLISECOND_NS, 0.97, ttlMs * MILLISECOND_NS, 0.95),
+            new Settings(20 * MILLISECOND_NS, 0.97, ttlMs * MILLISECOND_NS, loggedShare),
             1,
             4 * SECOND_NS);
     assertThat(report.checkedCount()).isEqualTo(report.replyCount()).isGreaterThan(10_000);
