@@ -72,19 +72,22 @@ class SimulatedRunTest {
     assertThat(report.ambiguousCount()).isGreaterThan(10_000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 0.95, false", "1000, 1, true"})
-  void decidesEveryReplyWhileNearlyAllWritesAreInDoubt(
-      long ttlMs, double loggedShare, boolean isViolationExpected) throws IOException {
-    String text = readWorkload("pullwick-peak").replace("USERS: 1000000", "USERS: 10000");
-    CheckReport report =
-        runAndCheck(
-            text,
-            new Settings(20 * MILLISECOND_NS, 0.97, ttlMs * MILLISECOND_NS, loggedShare),
-            1,
-            4 * SECOND_NS);
+  @Test
+  void decidesEveryReplyWhileNearlyAllWritesAreInDoubt() throws IOException {
+    CheckReport report = checkCollapse(0);
+    assertThat(report.examples()).isEmpty();
     assertThat(report.checkedCount()).isEqualTo(report.replyCount()).isGreaterThan(10_000);
-    assertThat(!report.examples().isEmpty()).isEqualTo(isViolationExpected);
+  }
+
+  @Test
+  void detectsStaleRepliesWhileNearlyAllWritesAreInDoubt() throws IOException {
+    assertThat(checkCollapse(SECOND_NS).violationCounts().get(Invariant.FRESHNESS)).isPositive();
+  }
+
+  private CheckReport checkCollapse(long ttlNs) throws IOException {
+    String text = readWorkload("pullwick-peak").replace("USERS: 1000000", "USERS: 10000");
+    return runAndCheck(
+        text, new Settings(20 * MILLISECOND_NS, 0.97, ttlNs, 0.95), 1, 4 * SECOND_NS);
   }
 
   @Test
