@@ -83,6 +83,7 @@ public final class CacheRoutes {
 
   public static void addRoutes(AdminServer server, ServiceNode node) {
     VersionRoutes.addRoutes(server, node::getClusterVersion, node::raiseClusterVersion);
+    DrainRoutes.addRoutes(server, node);
     server.addQuery(MODES_PATH, _ -> getStates(node, null));
     server.addAction(
         EXPLAIN_PATH, request -> explainCall(node, request.decodeBody(ExplainRequest.class)));

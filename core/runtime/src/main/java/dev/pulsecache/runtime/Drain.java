@@ -12,7 +12,7 @@ final class Drain {
    * How long callers may take to move their entries to other instances (R16). The drain of the
    * process's HTTP server counts toward it.
    */
-  private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+  static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
   /** In the order of their transitions. */
   private enum State {

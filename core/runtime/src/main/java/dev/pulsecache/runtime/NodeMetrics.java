@@ -8,6 +8,7 @@ import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.LatencyHistogram;
+import dev.pulsecache.runtime.call.ZoneHealth;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.math.BigDecimal;
@@ -33,6 +34,7 @@ final class NodeMetrics {
   private final ServiceNode node;
   private final Meters meters;
   private final Set<CallCounters> knownCounters = new HashSet<>();
+  private final Set<String> knownZones = new HashSet<>();
   private final List<LazyCounter> zeroCounters = new ArrayList<>();
 
   NodeMetrics(ServiceNode node, MeterRegistry registry) {
@@ -54,11 +56,18 @@ final class NodeMetrics {
     meters.addCounter("handler.slices", node.scheduler::getInlineSliceCount, "carrier", "loop");
     meters.addCounter("handler.slices", node.scheduler::getWorkerSliceCount, "carrier", "worker");
     meters.addCounter("handler.preemptions", node.scheduler::getPreemptedSliceCount);
+    node.readiness.addMeters(meters);
     refresh();
   }
 
   /** Registers the counters that have appeared. Calls must not overlap. */
   void refresh() {
+    ZoneHealth zones = node.caller.getZoneHealth();
+    for (String zone : zones.getZoneNames()) {
+      if (knownZones.add(zone)) {
+        meters.addGauge("zone.impaired", () -> zones.isImpaired(zone) ? 1 : 0, "peer_zone", zone);
+      }
+    }
     for (HostedEndpoint endpoint : node.getEndpoints()) {
       if (knownCounters.add(endpoint.getCounters())) {
         meters.addCounter(

@@ -84,6 +84,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   final HandlerScheduler scheduler;
   final Caller caller;
   final Dispatcher dispatcher;
+  final Readiness readiness;
 
   private final IoLoop loop;
   private final Clock clock;
@@ -91,6 +92,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final Optional<NodeStore> store;
   private final HandlerServices services;
   private final InboundLinks inboundLinks;
+  private final Cordon cordon;
   private final IoLoop.Timer tickTimer;
   private final List<IoLoop.Timer> metricTimers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isReady = new AtomicBoolean(true);
@@ -127,7 +129,9 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.dispatcher = new Dispatcher(services, manager, clock, config);
     dispatcher.getAdmissionController().setCompilerCheck(options.isCompilerBusy());
     caller.getAuditor().setSampleRate(config.auditSampleRate());
-    this.inboundLinks = new InboundLinks(manager, dispatcher, services);
+    this.readiness = new Readiness(this, membership, instance);
+    this.inboundLinks = new InboundLinks(manager, dispatcher, services, readiness::answerQuery);
+    this.cordon = new Cordon(transport, manager, inboundLinks, this::listen, readiness::beginJoin);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
     manager.setFailureListener(this::handleManagerFailure);
@@ -199,6 +203,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   /** Makes a node from {@link #startClient} accept links, once its endpoints are added. */
   public void listen(Address linkAddress) throws IOException {
     caller.getTransitMonitor().setOwnAddress(linkAddress);
+    cordon.setLinkAddress(linkAddress);
     transport.listen(
         linkAddress.toSocketAddress(), TimedLink.wrapAcceptor(clock, inboundLinks::acceptLink));
   }
@@ -222,6 +227,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   /** Starts serving another endpoint. With {@link dev.pulsecache.api.Codec#bytes} it is untyped. */
   @CanIgnoreReturnValue
   public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
+    readiness.sampler.addEndpoint(registration);
     return dispatcher.addEndpoint(registration);
   }
 
@@ -262,6 +268,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Returns the cached answer to a local client's read, or null. Lock-free. */
   public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
+    readiness.sampler.recordRead(key);
     return dispatcher.findHit(endpoint, key);
   }
 
@@ -291,7 +298,10 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
       Consumer<Outcome> responder) {
     RequestKind kind = endpoint.isWrite() ? RequestKind.WRITE : RequestKind.READ;
     dispatcher.handleLocalRequest(
-        endpoint, new Frame.Request(0, kind, key, timeoutNs, traceContext), options, responder);
+        endpoint,
+        new Frame.Request(0, kind, key, timeoutNs, traceContext),
+        options,
+        readiness.sampler.timeMiss(key, responder));
   }
 
   public NodeStore getStore() {
@@ -317,6 +327,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     membership.updateConfig(newConfig);
+    loop.execute(() -> readiness.updateConfig(newConfig));
     store.ifPresent(client -> loop.execute(() -> client.updateConfig(newConfig.store())));
     loop.execute(() -> dispatcher.getCacheSwitch().setConfiguredModes(config.cacheModes()));
     caller.getAuditor().setSampleRate(newConfig.auditSampleRate());
@@ -400,9 +411,19 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     return loop.submit(manager::getStats);
   }
 
-  /** Returns false once the node is draining or closed. */
+  /** Returns whether the node should get requests. */
   public boolean isReady() {
-    return isReady.get() && dispatcher.getAdmission().checkServing();
+    return isServing() && readiness.isInLoadBalancer();
+  }
+
+  boolean isServing() {
+    return isReady.get()
+        && cordon.getStage() == Cordon.Stage.SERVING
+        && dispatcher.getAdmission().checkServing();
+  }
+
+  public Cordon getCordon() {
+    return cordon;
   }
 
   /**
@@ -444,6 +465,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     manager.tick();
     caller.tick(nowNs);
     dispatcher.tick(nowNs);
+    readiness.tick(nowNs);
+    cordon.tick(nowNs);
     if (drain != null && drain.advance(nowNs)) {
       drained.complete(null);
     }

@@ -32,6 +32,7 @@ public final class PulseCommand {
           StartCommand.class,
           StopCommand.class,
           DownCommand.class,
+          ZoneCommand.class,
           RunCommand.class,
           CacheCommand.class,
           ExplainCommand.class,

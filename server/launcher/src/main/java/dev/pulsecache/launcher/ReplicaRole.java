@@ -23,6 +23,7 @@ record ReplicaRole(StoreNode node) implements ProcessRole {
     InitRoute.addRoute(server, node);
     AcceptLossRoute.addRoute(server, node);
     UsageRoute.addRoute(server, node);
+    ReplicaDrainRoute.addRoute(server, node);
     server.addQuery(CacheRoutes.AWAITED_HOLDERS_PATH, _ -> node.listAwaitedHolders().join());
     server.addQuery(CacheRoutes.HOT_KEYS_PATH, _ -> listHotKeys());
   }

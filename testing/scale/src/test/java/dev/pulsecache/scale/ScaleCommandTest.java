@@ -89,8 +89,7 @@ class ScaleCommandTest {
     "crash, 0, 0.01",
     "pause, 0, 0.01",
     "'partition, cuts_balancer: true', 0, 0.01",
-    // The gateways that are cut off stay ready, and get a third of the requests.
-    "partition, 0.25, 0.4"
+    "partition, 0, 0.001"
   })
   void measuresTheLossOfAZone(String action, double minErrorShare, double maxErrorShare)
       throws IOException {

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Outcome;
@@ -12,6 +13,8 @@ import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.RetainedBodies;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The links from this instance's callers. Event loop only. */
 public final class InboundLinks {
@@ -21,9 +24,16 @@ public final class InboundLinks {
   private final RetainedBodies heldBodies =
       new RetainedBodies(Runtime.getRuntime().maxMemory() / 8, ResponsePacer.MIN_HELD_BYTES);
   private final Set<Link> openLinks = new LinkedHashSet<>();
+  private final Function<CallKey, @Nullable Outcome> queryHandler;
   private boolean isGoingAway;
 
-  public InboundLinks(CacheManager manager, Dispatcher dispatcher, HandlerServices services) {
+  /** {@code queryHandler} answers the runtime's own calls, and returns null for all others. */
+  public InboundLinks(
+      CacheManager manager,
+      Dispatcher dispatcher,
+      HandlerServices services,
+      Function<CallKey, @Nullable Outcome> queryHandler) {
+    this.queryHandler = queryHandler;
     this.services = services;
     this.manager = manager;
     this.dispatcher = dispatcher;
@@ -42,7 +52,12 @@ public final class InboundLinks {
       public void onFrame(Frame frame) {
         if (frame instanceof Frame.Request request) {
           protocolLink.receiveClockSample(request);
-          dispatcher.handleLinkRequest(callerLink, request);
+          Outcome answer = queryHandler.apply(request.key());
+          if (answer == null) {
+            dispatcher.handleLinkRequest(callerLink, request);
+          } else {
+            callerLink.sendResponse(request, answer);
+          }
         } else if (frame instanceof Frame.Ping) {
           link.send(new Frame.Pong());
         } else {
@@ -62,6 +77,11 @@ public final class InboundLinks {
   public void sendGoAway() {
     isGoingAway = true;
     openLinks.forEach(link -> link.send(new Frame.GoAway()));
+  }
+
+  /** Lets later links stay. */
+  public void cancelGoAway() {
+    isGoingAway = false;
   }
 
   public boolean isEmpty() {

@@ -56,7 +56,7 @@ public final class GatewayReadiness {
   private final BiConsumer<CallKey, Consumer<Outcome>> reader;
   private final StoreProbe storeProbe;
   private final ReadSampler sampler;
-  private volatile State state = State.JOINING;
+  private volatile State state = State.READY;
   private volatile long lastTickNs;
   private long stateStartNs;
   private long warmUpEndNs;
@@ -76,7 +76,7 @@ public final class GatewayReadiness {
   private @Nullable ReadReplay replay;
 
   /**
-   * Creates the readiness of an instance that has just started. Callable on any thread.
+   * Creates the readiness of an instance that is ready. Callable on any thread.
    *
    * @param instanceSource returns the instances of this service, or null until they are known
    * @param reader runs a read as if a client had sent it, and passes on its outcome
@@ -84,6 +84,7 @@ public final class GatewayReadiness {
   public GatewayReadiness(
       Caller caller,
       String instanceId,
+      ReadSampler sampler,
       Supplier<@Nullable List<Peer>> instanceSource,
       BiConsumer<CallKey, Consumer<Outcome>> reader) {
     this.clock = caller.getClock();
@@ -91,9 +92,9 @@ public final class GatewayReadiness {
     this.instanceSource = instanceSource;
     this.reader = reader;
     this.storeProbe = new StoreProbe(caller, instanceId);
-    this.sampler = new ReadSampler(clock);
+    this.sampler = sampler;
     this.lastTickNs = clock.getMonotonicNs();
-    beginJoin();
+    this.stateStartNs = lastTickNs;
   }
 
   /** Thread-safe. */
@@ -101,11 +102,6 @@ public final class GatewayReadiness {
     // After a pause, the admin server may run before the event loop.
     boolean wasPaused = clock.getMonotonicNs() - lastTickNs >= FailureDomain.MIN_OUTAGE_NS;
     return wasPaused ? State.JOINING : state;
-  }
-
-  /** Thread-safe. */
-  public ReadSampler getSampler() {
-    return sampler;
   }
 
   public void updateConfig(StoreConfig store) {
@@ -119,11 +115,12 @@ public final class GatewayReadiness {
     enterState(State.JOINING);
   }
 
-  /** Returns the answer to another instance's query, or null if {@code call} is none. */
-  public @Nullable Outcome answerQuery(CallKey call, boolean isServing) {
-    if (!call.getEndpoint().equals(GatewayStatus.ENDPOINT)) {
-      return null;
-    }
+  public static boolean isQuery(CallKey call) {
+    return call.getEndpoint().equals(GatewayStatus.ENDPOINT);
+  }
+
+  /** Answers another instance. {@code isServing} is false if this one is draining or stuck. */
+  public Outcome answerQuery(CallKey call, boolean isServing) {
     wasQueried = true;
     long nowNs = clock.getMonotonicNs();
     var status =

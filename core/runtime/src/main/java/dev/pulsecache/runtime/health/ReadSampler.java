@@ -40,10 +40,10 @@ public final class ReadSampler {
   private final AtomicLong readCount = new AtomicLong();
   private volatile @Nullable AtomicReferenceArray<CallKey> recentReads;
   private long activeEndNs;
-  private long missCount;
-  private long lateMissCount;
+  private final AtomicLong missCount = new AtomicLong();
+  private final AtomicLong lateMissCount = new AtomicLong();
 
-  ReadSampler(Clock clock) {
+  public ReadSampler(Clock clock) {
     this.clock = clock;
   }
 
@@ -71,15 +71,15 @@ public final class ReadSampler {
     }
   }
 
-  /** Returns {@code responder}, or one that also times the miss. It must run on the event loop. */
+  /** Returns {@code responder}, or one that also times the miss. */
   public Consumer<Outcome> timeMiss(CallKey key, Consumer<Outcome> responder) {
     if (recentReads == null || !isReplayable(key)) {
       return responder;
     }
     long startNs = clock.getMonotonicNs();
     return outcome -> {
-      missCount++;
-      lateMissCount += isTimely(outcome, clock.getMonotonicNs() - startNs) ? 0 : 1;
+      missCount.incrementAndGet();
+      lateMissCount.addAndGet(isTimely(outcome, clock.getMonotonicNs() - startNs) ? 0 : 1);
       responder.accept(outcome);
     };
   }
@@ -107,7 +107,7 @@ public final class ReadSampler {
         }
       }
     }
-    return new Sample(nowNs, endIndex, missCount, lateMissCount, sampledReads);
+    return new Sample(nowNs, endIndex, missCount.get(), lateMissCount.get(), sampledReads);
   }
 
   void tick(long nowNs) {

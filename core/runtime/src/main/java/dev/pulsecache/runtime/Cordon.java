@@ -1,0 +1,123 @@
+package dev.pulsecache.runtime;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.runtime.handler.InboundLinks;
+import dev.pulsecache.transport.Transport;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a running instance out of service and back, for {@code pulse zone drain}. Unlike a {@link
+ * Drain} it is reversible, and the instance serves whatever still arrives. Thread-safe.
+ */
+public final class Cordon {
+  /** In the order of a drain. */
+  public enum Stage {
+    SERVING,
+    /** The instance is not ready, so load balancers stop sending requests. */
+    UNREADY,
+    /** It also accepts no link, and its callers move their entries to other instances (R16). */
+    MIGRATING,
+    /** It has released its own entries, so no write would wait for it after a crash. */
+    EMPTY
+  }
+
+  interface Listener {
+    void listen(Address linkAddress) throws IOException;
+  }
+
+  private final Transport transport;
+  private final CacheManager manager;
+  private final InboundLinks inboundLinks;
+  private final Listener listener;
+  private final Runnable returnListener;
+  private volatile Stage stage = Stage.SERVING;
+  private volatile @Nullable Address linkAddress;
+
+  /** Event loop only. Null unless the instance waits for its callers. */
+  private @Nullable Long migrationStartNs;
+
+  /** {@code returnListener} runs on the event loop, before the instance serves again. */
+  Cordon(
+      Transport transport,
+      CacheManager manager,
+      InboundLinks inboundLinks,
+      Listener listener,
+      Runnable returnListener) {
+    this.transport = transport;
+    this.manager = manager;
+    this.inboundLinks = inboundLinks;
+    this.listener = listener;
+    this.returnListener = returnListener;
+  }
+
+  void setLinkAddress(Address address) {
+    linkAddress = address;
+  }
+
+  public Stage getStage() {
+    return stage;
+  }
+
+  /** Advances to {@link Stage#UNREADY}, unless the instance is further. */
+  public synchronized void markUnready() {
+    if (stage == Stage.SERVING) {
+      stage = Stage.UNREADY;
+    }
+  }
+
+  /** Starts to advance to {@link Stage#EMPTY}. Blocks, so it must not be called on the loop. */
+  public synchronized void evictCallers() {
+    if (stage == Stage.SERVING || stage == Stage.UNREADY) {
+      runOnLoop(
+          () -> {
+            stage = Stage.MIGRATING;
+            transport.stopListening();
+            inboundLinks.sendGoAway();
+          });
+    }
+  }
+
+  /** Returns to {@link Stage#SERVING}. Blocks, so it must not be called on the loop. */
+  public synchronized void resumeServing() throws IOException {
+    if (stage == Stage.SERVING) {
+      return;
+    }
+    Address address = linkAddress;
+    if (stage != Stage.UNREADY && address != null) {
+      runOnLoop(inboundLinks::cancelGoAway);
+      listener.listen(address);
+    }
+    runOnLoop(
+        () -> {
+          returnListener.run();
+          migrationStartNs = null;
+          stage = Stage.SERVING;
+        });
+  }
+
+  private void runOnLoop(Runnable task) {
+    transport
+        .getLoop()
+        .submit(
+            () -> {
+              task.run();
+              return true;
+            })
+        .join();
+  }
+
+  void tick(long nowNs) {
+    if (stage != Stage.MIGRATING) {
+      return;
+    }
+    if (migrationStartNs == null) {
+      migrationStartNs = nowNs;
+    } else if (inboundLinks.isEmpty() || nowNs - migrationStartNs >= Drain.MIGRATION_TIMEOUT_NS) {
+      migrationStartNs = null;
+      stage = Stage.EMPTY;
+      manager.clear(_ -> true, () -> {});
+    }
+  }
+}
