@@ -160,7 +160,7 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
         > requireNonNullElse(options.getMaxOutboundMessageSize(), Integer.MAX_VALUE)) {
       throw new IllegalArgumentException("the message is above maxOutboundMessageSize");
     }
-    String authority = requireNonNullElse(options.getAuthority(), router.service);
+    String authority = requireNonNullElse(options.getAuthority(), router.linkAuthority);
     return WireFormat.encodeRequest(
         method.getFullMethodName(),
         new UnaryRequest(authority, requireNonNull(headers), message),

@@ -76,11 +76,7 @@ final class CachedMethod {
 
   private UnaryResponse runMethod(IntegrationContext context, LocalServerCall call) {
     var checks = new CheckedRun(pulse.policy, _ -> {});
-    if (context.usesCache()) {
-      checks.checkFrameworkHandler(applicationHandler);
-    } else {
-      checks.stopChecks();
-    }
+    checks.checkFrameworkHandler(applicationHandler);
     var run = new MethodRun(context, checks);
     var response = new CompletableFuture<UnaryResponse>();
     long timeoutNs = context.getDeadlineNs() - NodeOptions.DEFAULT.clock().getMonotonicNs();

@@ -15,11 +15,13 @@ final class CachingChannelBuilder extends ForwardingChannelBuilder2<CachingChann
   private final String service;
   private final ManagedChannelBuilder<?> delegate;
   private final List<ClientInterceptor> interceptors = new ArrayList<>();
+  private String authority;
   private SizeLimits limits = SizeLimits.DEFAULT;
 
   CachingChannelBuilder(PulseGrpc pulse, String service, ManagedChannelBuilder<?> delegate) {
     this.pulse = pulse;
     this.service = service;
+    this.authority = service;
     this.delegate = delegate;
   }
 
@@ -41,6 +43,12 @@ final class CachingChannelBuilder extends ForwardingChannelBuilder2<CachingChann
   }
 
   @Override
+  public CachingChannelBuilder overrideAuthority(String newAuthority) {
+    authority = newAuthority;
+    return super.overrideAuthority(newAuthority);
+  }
+
+  @Override
   public CachingChannelBuilder maxInboundMessageSize(int byteCount) {
     limits = limits.withMessageBytes(byteCount);
     return super.maxInboundMessageSize(byteCount);
@@ -54,7 +62,7 @@ final class CachingChannelBuilder extends ForwardingChannelBuilder2<CachingChann
 
   @Override
   public ManagedChannel build() {
-    var router = new CallRouter(pulse, service, delegate.build(), limits);
+    var router = new CallRouter(pulse, service, authority, delegate.build(), limits);
     return new CachingChannel(ClientInterceptors.intercept(router, interceptors), router);
   }
 }

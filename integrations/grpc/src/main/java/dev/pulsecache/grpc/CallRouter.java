@@ -20,15 +20,25 @@ import org.jspecify.annotations.Nullable;
 /** Sends one service's cacheable calls through the node, and all others as plain gRPC. */
 final class CallRouter extends Channel {
   final PulseGrpc pulse;
-  final String service;
+  private final String service;
+
+  /** What the callee sees on a link. It does not depend on the address that a caller dials. */
+  final String linkAuthority;
+
   final ManagedChannel plainChannel;
   final SizeLimits limits;
   private final Map<String, ReadEndpoint<HttpMessage, HttpMessage>> endpointsByMethodName =
       new ConcurrentHashMap<>();
 
-  CallRouter(PulseGrpc pulse, String service, ManagedChannel plainChannel, SizeLimits limits) {
+  CallRouter(
+      PulseGrpc pulse,
+      String service,
+      String linkAuthority,
+      ManagedChannel plainChannel,
+      SizeLimits limits) {
     this.pulse = pulse;
     this.service = service;
+    this.linkAuthority = linkAuthority;
     this.plainChannel = plainChannel;
     this.limits = limits;
   }

@@ -13,7 +13,6 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +31,6 @@ final class EntryListener extends ServerCall.Listener<ByteBuffer> implements Grp
   private final Metadata headers;
   private final Context context = Context.current();
 
-  /** Keeps the transport's and the application's code off the event loop. */
-  private final Executor executor;
-
   private @Nullable UnaryRequest request;
   private boolean isRefused;
 
@@ -49,15 +45,6 @@ final class EntryListener extends ServerCall.Listener<ByteBuffer> implements Grp
     this.endpointName = endpointName;
     this.call = call;
     this.headers = headers;
-    this.executor =
-        context.fixedContextExecutor(
-            task -> {
-              if (pulse.getLoop().inEventLoop()) {
-                Thread.startVirtualThread(task);
-              } else {
-                task.run();
-              }
-            });
     call.request(2); // Notices a second message.
   }
 
@@ -105,28 +92,39 @@ final class EntryListener extends ServerCall.Listener<ByteBuffer> implements Grp
 
   @Override
   public void handleResponse(HttpMessage response, String cacheStatus) {
-    executor.execute(
-        () -> sendResponse(WireFormat.decodeResponse(response, NO_LIMITS), cacheStatus));
+    Runnable task = () -> sendResponse(WireFormat.decodeResponse(response, NO_LIMITS), cacheStatus);
+    if (pulse.getLoop().inEventLoop()) {
+      startThread(task);
+    } else {
+      task.run();
+    }
   }
 
   @Override
   public void handleFailure(int statusCode, String message) {
-    Status status = Status.fromCodeValue(statusCode).withDescription(message);
-    executor.execute(() -> call.close(status, new Metadata()));
+    startThread(
+        () ->
+            call.close(Status.fromCodeValue(statusCode).withDescription(message), new Metadata()));
   }
 
   @Override
   public void bypassCache() {
-    UnaryRequest received = requireNonNull(request);
-    executor.execute(
+    var localCall = new LocalServerCall(method.definition, requireNonNull(request));
+    startThread(() -> sendResponse(localCall.invokeMethod(), GrpcEntry.BYPASS_STATUS));
+  }
+
+  /** Keeps the transport's and the application's code off the event loop. */
+  private void startThread(Runnable task) {
+    Thread.startVirtualThread(
         () -> {
-          UnaryResponse response;
           try {
-            response = new LocalServerCall(method.definition, received).invokeMethod();
+            context.run(task);
           } catch (ServiceException e) {
-            response = UnaryResponse.ofFailure(Status.UNAVAILABLE.withDescription(e.getMessage()));
+            call.close(Status.UNAVAILABLE.withDescription(e.getMessage()), new Metadata());
+          } catch (RuntimeException e) {
+            call.close(Status.UNKNOWN.withCause(e), new Metadata());
+            throw e;
           }
-          sendResponse(response, GrpcEntry.BYPASS_STATUS);
         });
   }
 

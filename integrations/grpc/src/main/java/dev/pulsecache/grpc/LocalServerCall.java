@@ -55,7 +55,7 @@ final class LocalServerCall extends ServerCall<ByteBuffer, ByteBuffer> {
     context.addListener(cancellation, Runnable::run);
     try {
       notifyListener(method.getServerCallHandler().startCall(this, request.headers()));
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       if (!response.isDone() && e instanceof ServiceException failure && isFault(failure)) {
         throw e;
       }
@@ -86,7 +86,7 @@ final class LocalServerCall extends ServerCall<ByteBuffer, ByteBuffer> {
       if (!response.isDone()) {
         listener.onHalfClose();
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       listener.onCancel();
       throw e;
     }

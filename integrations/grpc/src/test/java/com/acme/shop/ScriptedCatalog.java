@@ -57,7 +57,7 @@ final class ScriptedCatalog extends CatalogGrpc.CatalogImplBase {
     runCount.incrementAndGet();
     String[] parts = request.getId().split("/", 2);
     switch (parts[0]) {
-      case "throw" -> throw new IllegalStateException("an intended failure");
+      case "throw" -> throw new AssertionError("an intended failure");
       case "empty" -> observer.onCompleted();
       case "wait" -> waitingCalls.add(Context.current());
       case "thread" -> Thread.startVirtualThread(() -> sendProduct(observer, TEMPLATE));

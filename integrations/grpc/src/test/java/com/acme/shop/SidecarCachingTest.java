@@ -5,10 +5,14 @@ import static com.acme.shop.Exchange.fetchUntilHit;
 import static com.acme.shop.ScriptedCatalog.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.pulsecache.store.StoreCluster;
 import io.grpc.Channel;
 import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,21 @@ class SidecarCachingTest {
         .contains("FAILED_PRECONDITION", "has ended");
     assertThat(fetch(cluster.connectThroughSidecar("catalgo"), "echo/").status.join().toString())
         .contains("FAILED_PRECONDITION", "authority", "catalgo");
+  }
+
+  @Test
+  void servesHitsBesideStalledStreams() throws Exception {
+    var stub = CatalogGrpc.newBlockingV2Stub(cluster.connect(cluster.sidecarAddress));
+    Product large = Product.newBuilder().setImage(ByteString.copyFrom(new byte[1 << 20])).build();
+    List<BlockingClientCall<Product, Product>> calls = new ArrayList<>();
+    for (int index = 0; index < 250; index++) {
+      calls.add(stub.echoProducts());
+      calls.getLast().write(index < 4 ? large : Product.getDefaultInstance());
+    }
+    fetchUntilHit(sidecar, TRACKED_ID + "stalled");
+    assertThat(calls.getFirst().read()).isEqualTo(large);
+    assertThat(calls.getLast().read()).isEqualTo(Product.getDefaultInstance());
+    calls.forEach(call -> call.cancel("done", null));
   }
 
   @Test

@@ -117,7 +117,7 @@ final class GrpcApplicationClient implements ApplicationConnections {
 
   @Override
   public void retireConnections() {
-    connection.retireConnection();
+    connection.retireConnections();
   }
 
   @Override

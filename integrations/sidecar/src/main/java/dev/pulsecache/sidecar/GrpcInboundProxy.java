@@ -141,8 +141,10 @@ final class GrpcInboundProxy {
 
     @Override
     public void handleResponse(HttpMessage response, String cacheStatus) {
-      call.sendResponse(
-          response, List.of(Map.entry(GrpcMessages.CACHE_STATUS_TRAILER, cacheStatus)));
+      if (!call.trySendResponse(
+          response, List.of(Map.entry(GrpcMessages.CACHE_STATUS_TRAILER, cacheStatus)))) {
+        bypassCache();
+      }
     }
 
     @Override

@@ -122,8 +122,11 @@ final class GrpcOutboundProxy {
 
     @Override
     public void handleResponse(HttpMessage response, String cacheStatus) {
+      // Sending can close the stream at once, which must not count as a cancellation.
       finish(/* isTracked= */ true);
-      call.sendResponse(response, List.of());
+      if (!call.trySendResponse(response, List.of())) {
+        bypassCache();
+      }
     }
 
     @Override

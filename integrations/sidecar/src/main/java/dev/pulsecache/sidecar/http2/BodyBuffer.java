@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class BodyBuffer {
   private static final long MAX_TOTAL_BYTES =
       Math.max(2L * ApplicationClient.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
+  private static final int SMALL_BYTES = 64 << 10;
 
   private final ByteBudget budget;
   private byte[] bytes = new byte[0];
@@ -22,17 +23,25 @@ final class BodyBuffer {
   /** Copies {@code data} without consuming it, or returns false if it does not fit. */
   boolean tryAppend(ByteBuf data) {
     int byteCount = data.readableBytes();
-    if (byteCount > ApplicationClient.MAX_BODY_BYTES - length
-        || !budget.tryReserve(byteCount, MAX_TOTAL_BYTES)) {
+    if (byteCount > ApplicationClient.MAX_BODY_BYTES - length || !tryReserve(byteCount)) {
       return false;
     }
-    reservedBytes += byteCount;
     if (length + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(length + byteCount, 2 * bytes.length));
     }
     data.getBytes(data.readerIndex(), bytes, length, byteCount);
     length += byteCount;
     return true;
+  }
+
+  /** Counts {@code byteCount} until {@link #release}, or returns false if the budget is used up. */
+  boolean tryReserve(int byteCount) {
+    // Large messages are refused first, so ordinary calls continue.
+    boolean isSmall = reservedBytes + byteCount <= SMALL_BYTES;
+    boolean fits =
+        budget.tryReserve(byteCount, isSmall ? MAX_TOTAL_BYTES * 3 / 2 : MAX_TOTAL_BYTES);
+    reservedBytes += fits ? byteCount : 0;
+    return fits;
   }
 
   boolean isEmpty() {

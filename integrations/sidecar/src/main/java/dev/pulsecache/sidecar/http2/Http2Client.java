@@ -10,20 +10,24 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Opens streams to one address, on a connection that it replaces when that ends. */
+/** Opens streams to one address, on as many connections as they need. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class Http2Client {
+  /**
+   * The least limit that RFC 9113 recommends to servers. The streams of many clients share these
+   * connections, and a call above a server's limit would wait for streams that may never end.
+   */
+  private static final int MAX_STREAMS_PER_CONNECTION = 100;
+
   private final IoLoop loop;
   private final ChannelFactory factory;
   private final InetSocketAddress address;
-  private final Set<Connection> connections = new HashSet<>();
-  private @Nullable Connection current;
+  private final Set<Connection> connections = new LinkedHashSet<>();
   private boolean isClosed;
 
   /** An unresolved {@code address} is looked up for each connection. */
@@ -40,17 +44,17 @@ public final class Http2Client {
       failed.accept(new IOException("the sidecar is stopping"));
       return;
     }
-    if (current == null) {
-      current = new Connection();
-    }
-    current.openStream(handler, opened, failed);
+    connections.stream()
+        .filter(connection -> !connection.isRetired)
+        .filter(connection -> connection.streamCount < MAX_STREAMS_PER_CONNECTION)
+        .findFirst()
+        .orElseGet(Connection::new)
+        .openStream(handler, opened, failed);
   }
 
-  /** Makes later streams use a new connection. Streams in progress continue. */
-  public void retireConnection() {
-    if (current != null) {
-      current.retire();
-    }
+  /** Makes later streams use new connections. Streams in progress continue. */
+  public void retireConnections() {
+    connections.forEach(Connection::retire);
   }
 
   public void close() {
@@ -62,6 +66,7 @@ public final class Http2Client {
   private final class Connection {
     final ChannelFuture connecting = factory.connect(loop, address, this::addHandlers);
     private int streamCount;
+    private boolean isRetired;
 
     Connection() {
       connections.add(this);
@@ -118,14 +123,14 @@ public final class Http2Client {
     }
 
     void retire() {
-      if (equals(current)) {
-        current = null;
+      if (!isRetired) {
+        isRetired = true;
         closeIfUnused();
       }
     }
 
     private void closeIfUnused() {
-      if (streamCount == 0 && !equals(current)) {
+      if (streamCount == 0 && isRetired) {
         loop.execute(connecting.channel()::close);
       }
     }

@@ -179,13 +179,20 @@ public final class IncomingCall extends StreamHandler {
     }
   }
 
-  /** Sends a response in the form of {@link GrpcMessages}, with {@code addedTrailers}. */
-  public void sendResponse(HttpMessage response, List<Map.Entry<String, String>> addedTrailers) {
+  /**
+   * Sends a response in the form of {@link GrpcMessages}, with {@code addedTrailers}. Returns false
+   * if slow clients hold too many responses; the call can then be forwarded under flow control.
+   */
+  public boolean trySendResponse(
+      HttpMessage response, List<Map.Entry<String, String>> addedTrailers) {
+    byte[] bytes = HttpMessage.CODEC.encode(response);
+    if (!stream.isActive() || !body.tryReserve(bytes.length)) {
+      return false;
+    }
     Fields fields = GrpcMessages.readFields(response);
     fields.trailers().addAll(addedTrailers);
     Http2Headers trailers = createHeaders(fields.trailers());
     String statusCode = String.valueOf(response.getStatusCode());
-    byte[] bytes = HttpMessage.CODEC.encode(response);
     int offset = response.getBodyOffset();
     if (fields.headers().isEmpty() && offset == bytes.length) {
       trailers.status(statusCode);
@@ -196,6 +203,7 @@ public final class IncomingCall extends StreamHandler {
           new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(bytes, offset, bytes.length - offset)));
     }
     sendLastFrame(new DefaultHttp2HeadersFrame(trailers, /* endStream= */ true));
+    return true;
   }
 
   /** Ends the call with a gRPC status of the sidecar's own. */
