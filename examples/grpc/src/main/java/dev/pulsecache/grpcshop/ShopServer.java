@@ -12,6 +12,7 @@ import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -37,7 +38,7 @@ public final class ShopServer {
           default -> new CatalogService(pulse);
         };
     ServerBuilder<?> builder =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", getPort(name)));
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(name)));
     Server server =
         (IS_PLAIN ? builder : pulse.wrapServer(builder)).addService(service).build().start();
     Runtime.getRuntime()
