@@ -79,7 +79,8 @@ public final class CallBenchmark {
   }
 
   private static ServerBuilder<?> createServerBuilder() {
-    return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return NettyServerBuilder.forAddress(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   }
 
   private static Server startServer(ServerBuilder<?> builder) throws IOException {

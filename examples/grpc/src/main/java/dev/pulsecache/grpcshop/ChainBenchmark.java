@@ -16,7 +16,7 @@ public final class ChainBenchmark {
   private static final int PRODUCT_COUNT = 10_000;
   private static final double READ_SHARE = 0.85;
   private static final int THREAD_COUNT = 32;
-  private static final Duration ROUND_DURATION = Duration.ofSeconds(10);
+  private static final Duration ROUND_DURATION = Duration.ofSeconds(25);
   private static final int ROUND_COUNT = 6;
 
   private ChainBenchmark() {}

@@ -38,7 +38,8 @@ public final class ShopServer {
           default -> new CatalogService(pulse);
         };
     ServerBuilder<?> builder =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(name)));
+        NettyServerBuilder.forAddress(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(name)));
     Server server =
         (IS_PLAIN ? builder : pulse.wrapServer(builder)).addService(service).build().start();
     Runtime.getRuntime()
