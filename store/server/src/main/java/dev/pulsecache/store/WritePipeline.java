@@ -44,6 +44,8 @@ final class WritePipeline {
   /** After a small entry, waiting would collect few writes, so the interval is shorter. */
   private static final long ENTRY_INTERVAL_PER_WRITE_NS = 500_000;
 
+  private static final int MAX_OUTSTANDING_ENTRY_COUNT = Integer.getInteger("pulse.outstanding", 2);
+
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 
   static final WriteReply QUEUE_FULL =
@@ -62,7 +64,7 @@ final class WritePipeline {
   private final PendingRows pendingRows = new PendingRows();
   private final Queue<WriteBarrier> appliedBarriers = new ArrayDeque<>();
   private boolean isClosed;
-  private boolean isEntryOutstanding;
+  private int outstandingEntryCount;
   private boolean isTimerScheduled;
   private boolean isPaused;
   private long nextEntryNs;
@@ -252,7 +254,10 @@ final class WritePipeline {
 
   /** Proposes the batches that have passed their barriers, as one entry. */
   void proposeBatches() {
-    if (isEntryOutstanding || isPaused || isTimerScheduled || readyBatches.isEmpty()) {
+    if (outstandingEntryCount >= MAX_OUTSTANDING_ENTRY_COUNT
+        || isPaused
+        || isTimerScheduled
+        || readyBatches.isEmpty()) {
       return;
     }
     long proposedNs = context.clock().getMonotonicNs();
@@ -279,13 +284,12 @@ final class WritePipeline {
     }
     nextEntryNs =
         proposedNs + Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS);
-    isEntryOutstanding = true;
-
+    outstandingEntryCount++;
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
   }
 
   private void finishBatches(List<WriteBatch> batches, long proposedNs) {
-    isEntryOutstanding = false;
+    outstandingEntryCount--;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
       requireNonNull(batch.reservation).release();
@@ -323,7 +327,7 @@ final class WritePipeline {
   }
 
   boolean isEntryOutstanding() {
-    return isEntryOutstanding;
+    return outstandingEntryCount > 0;
   }
 
   /** Returns the size of the writes that have no reply yet. */

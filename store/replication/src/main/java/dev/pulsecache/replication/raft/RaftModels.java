@@ -62,17 +62,40 @@ final class RaftModels {
    * leader repeats the entries only after its backoff.
    */
   static AppendEntriesRequest createHeartbeat(AppendEntriesRequest request) {
+    return copyHeader(request)
+        .setPreviousLogIndex(request.getPreviousLogIndex())
+        .setPreviousLogTerm(request.getPreviousLogTerm())
+        .setLogEntries(List.of())
+        .build();
+  }
+
+  /** Returns {@code request} without its first {@code count} entries, which must be positive. */
+  static AppendEntriesRequest skipEntries(AppendEntriesRequest request, int count) {
+    List<LogEntry> entries = request.getLogEntries();
+    return copyHeader(request)
+        .setPreviousLogIndex(entries.get(count - 1).getIndex())
+        .setPreviousLogTerm(entries.get(count - 1).getTerm())
+        .setLogEntries(entries.subList(count, entries.size()))
+        .build();
+  }
+
+  private static AppendEntriesRequest.AppendEntriesRequestBuilder copyHeader(
+      AppendEntriesRequest request) {
     return FACTORY
         .createAppendEntriesRequestBuilder()
         .setGroupId(request.getGroupId())
         .setSender(request.getSender())
         .setTerm(request.getTerm())
-        .setPreviousLogIndex(request.getPreviousLogIndex())
-        .setPreviousLogTerm(request.getPreviousLogTerm())
         .setCommitIndex(request.getCommitIndex())
-        .setQuerySequenceNumber(request.getQuerySequenceNumber())
-        .setLogEntries(List.of())
-        .build();
+        .setQuerySequenceNumber(request.getQuerySequenceNumber());
+  }
+
+  static long countBytes(List<LogEntry> entries) {
+    long byteCount = 0;
+    for (LogEntry entry : entries) {
+      byteCount += getData(entry).length;
+    }
+    return byteCount;
   }
 
   RaftGroupMembersView getMembersView() {

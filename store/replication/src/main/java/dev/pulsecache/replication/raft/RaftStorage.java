@@ -147,9 +147,7 @@ final class RaftStorage implements RaftStore, Closeable {
   @Override
   public void persistLogEntries(List<LogEntry> entries) throws IOException {
     writer.appendRecords(convertEntries(entries));
-    for (LogEntry entry : entries) {
-      backlogBytes += RaftModels.getData(entry).length;
-    }
+    backlogBytes += RaftModels.countBytes(entries);
     if (backlogBytes > MAX_BACKLOG_BYTES) {
       flush();
     }

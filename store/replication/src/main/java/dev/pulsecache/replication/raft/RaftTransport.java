@@ -17,7 +17,6 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
-import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -49,6 +48,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   /** What this replica, as leader, last exchanged with a peer. */
   private static final class SendState {
+    final AppendPipeline pipeline = new AppendPipeline();
     long requestTick;
     long chunkSequenceNumber;
     int chunkTerm;
@@ -347,6 +347,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
     FollowerState follower =
         message.getTerm() == raft.state().term() ? findFollower(message.getSender()) : null;
+    if (follower != null && message instanceof AppendEntriesFailureResponse) {
+      getSendState(MemberEndpoint.getIdOf(message.getSender())).pipeline.recordRefusal(follower);
+    }
     if (follower != null && message instanceof InstallSnapshotResponse response) {
       handleChunkRequest(follower, response);
     } else if (follower != null
@@ -356,7 +359,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       follower.nextIndex(senderLastIndex + 1);
       follower.resetRequestBackoff();
       raft.sendAppendEntriesRequest(message.getSender());
-    } else if (message instanceof AppendEntriesRequest request && isLogFull(request)) {
+    } else if (message instanceof AppendEntriesRequest request
+        && compactor.isFull(RaftModels.countBytes(request.getLogEntries()))) {
       raft.handle(RaftModels.createHeartbeat(request));
     } else {
       raft.handle(message);
@@ -374,14 +378,6 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       }
       gate.checkProgress();
     }
-  }
-
-  private boolean isLogFull(AppendEntriesRequest request) {
-    long byteCount = 0;
-    for (LogEntry entry : request.getLogEntries()) {
-      byteCount += RaftModels.getData(entry).length;
-    }
-    return compactor.isFull(byteCount);
   }
 
   /**
@@ -416,13 +412,14 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   private void sendAppendRequest(String peerId, AppendEntriesRequest request) {
     SendState sent = getSendState(peerId);
-    // MicroRaft announces every commit with an empty request, which needs no response. Followers
-    // serve no reads, so they can learn of it from the next entry or heartbeat.
-    boolean redundant =
-        request.getFlowControlSequenceNumber() == 0 && sent.requestTick == scheduler.getTickCount();
-    if (!redundant && network.isWritable(peerId)) {
-      sent.requestTick = scheduler.getTickCount();
-      sendRaftMessage(peerId, request, NO_CHUNK);
+    FollowerState follower = findFollower(new MemberEndpoint(peerId));
+    if (follower != null && network.isWritable(peerId)) {
+      boolean isHeartbeatDue = sent.requestTick != scheduler.getTickCount();
+      AppendEntriesRequest trimmed = sent.pipeline.trimRequest(request, follower, isHeartbeatDue);
+      if (trimmed != null) {
+        sent.requestTick = scheduler.getTickCount();
+        sendRaftMessage(peerId, trimmed, NO_CHUNK);
+      }
     }
   }
 
