@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The writes queued on a key form a batch, which locks its keys and is evaluated.
  *   <li>The batch passes one barrier for the rows that it changes, if any.
- *   <li>Every batch that is ready goes into the next log entry. Entries are sequential and
- *       rate-limited, so they grow with the load.
+ *   <li>Every batch that is ready goes into the next log entry. Entries are rate-limited, and few
+ *       are outstanding, so they grow with the load.
  *   <li>When the entry is applied, its batches reply and unlock, and the next batches start.
  * </ol>
  */
@@ -38,13 +38,14 @@ final class WritePipeline {
   /** A batch or an entry accepts no more once it has this size. */
   static final int TARGET_BYTES = 2 << 20;
 
-  /** An entry costs three disk syncs whatever its size; see journal/store-writes.md. */
+  /** An entry costs a sync per replica whatever its size; see journal/store-writes.md. */
   private static final long MAX_ENTRY_INTERVAL_NS = 2_000_000;
 
   /** After a small entry, waiting would collect few writes, so the interval is shorter. */
   private static final long ENTRY_INTERVAL_PER_WRITE_NS = 500_000;
 
-  private static final int MAX_OUTSTANDING_ENTRY_COUNT = Integer.getInteger("pulse.outstanding", 2);
+  /** With the interval, it covers a round trip between zones; see journal/pipelined-commits.md. */
+  private static final int MAX_OUTSTANDING_ENTRY_COUNT = 3;
 
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 

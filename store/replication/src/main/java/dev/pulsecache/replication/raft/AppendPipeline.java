@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * MicroRaft's batches. Safety does not depend on this state: each request is a valid one.
  */
 final class AppendPipeline {
-  private static final int MAX_ENTRY_COUNT = Integer.getInteger("pulse.appendWindow", 4);
+  private static final int MAX_ENTRY_COUNT = 4;
 
   /** Below the size at which {@link MessageCodec} cuts a request. */
   private static final int MAX_BYTES = 256 << 10;
