@@ -116,8 +116,7 @@ final class MembershipCodec {
       YamlNode replicasNode = shard.get("replicas").require();
       List<ReplicaConfig> replicas = replicasNode.asList(replica -> decodeReplica(index, replica));
       if (replicas.size() != MIN_REPLICA_COUNT && replicas.size() != MAX_REPLICA_COUNT) {
-        replicasNode.reportError(
-            "expected 3 replicas, found " + replicas.size() + "; a shard may also have 5");
+        replicasNode.reportError("expected 3 or 5 replicas, found " + replicas.size());
       }
       shards.add(new ShardConfig(index, replicas));
     }

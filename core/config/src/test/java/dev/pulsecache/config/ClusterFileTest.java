@@ -68,7 +68,7 @@ class ClusterFileTest {
           lease: {link_timeout: 600ms}         | = 720ms (found "600ms")
           memory: {results: 1KiB}              | memory.results: expected at least 64KiB
           application: {classpath: [a.jar]}    | application.class: required field is missing
-          store: {shards: [{replicas: []}]}    | expected 3 replicas, found 0
+          store: {shards: [{replicas: []}]}    | expected 3 or 5 replicas, found 0
           services: {../a: {}}                 | services.../a: expected a name
           services: {a: {entry: yes, instances: 2, http_port: 80}, b: {entry: yes, http_port: 81}} | already used by a-1
           services: [a]                        | services: expected a mapping
