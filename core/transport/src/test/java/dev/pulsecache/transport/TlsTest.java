@@ -18,6 +18,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +167,35 @@ class TlsTest {
     assertRefused(member.certificateFile(), member.certificateFile(), "security.tls.private_key");
     assertRefused(
         member.certificateFile(), otherCluster.privateKeyFile(), "unusable with the certificate");
+  }
+
+  @Test
+  void acceptsAPrivateKeyInTraditionalForm() throws Exception {
+    Path keyFile = directory.resolve("traditional.pem");
+    try (var keyParser = new PEMParser(Files.newBufferedReader(member.privateKeyFile()));
+        var certificateParser = new PEMParser(Files.newBufferedReader(member.certificateFile()));
+        var writer = new JcaPEMWriter(Files.newBufferedWriter(keyFile))) {
+      var key = (PrivateKeyInfo) keyParser.readObject();
+      var certificate = (X509CertificateHolder) certificateParser.readObject();
+      var traditionalKey =
+          new ECPrivateKey(
+              256,
+              ECPrivateKey.getInstance(key.parsePrivateKey()).getKey(),
+              certificate.getSubjectPublicKeyInfo().getPublicKeyData(),
+              key.getPrivateKeyAlgorithm().getParameters());
+      writer.writeObject(new PemObject("EC PRIVATE KEY", traditionalKey.getEncoded()));
+    }
+
+    var credentials =
+        new TlsCredentials(
+            "shop",
+            new TlsConfig(
+                member.certificateFile(),
+                keyFile,
+                member.trustedCertificatesFile(),
+                member.gatewayMode()));
+
+    assertThat(credentials.getCertificateExpiry()).isInTheFuture();
   }
 
   @Test

@@ -61,7 +61,23 @@ public final class Messages {
           "x-b3-parentspanid",
           "x-b3-sampled",
           "x-b3-flags",
-          REQUEST_ID);
+          REQUEST_ID,
+          "x-amzn-trace-id",
+          "x-cloud-trace-context",
+          "uber-trace-id",
+          "sentry-trace",
+          "elastic-apm-traceparent",
+          "newrelic",
+          "x-ot-span-context",
+          "x-datadog-trace-id",
+          "x-datadog-parent-id",
+          "x-datadog-sampling-priority",
+          "x-datadog-origin",
+          "x-datadog-tags",
+          "x-request-start",
+          "cf-ray",
+          "x-amz-cf-id",
+          "x-azure-ref");
 
   private static final Set<String> HOP_AND_TRACING_NAMES =
       Stream.of(HOP_HEADERS, List.of(TRACEPARENT), OTHER_TRACING_HEADERS)

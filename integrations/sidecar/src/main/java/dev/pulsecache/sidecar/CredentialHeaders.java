@@ -13,6 +13,9 @@ final class CredentialHeaders {
               + "|cache-control|pragma|content-type|priority|dnt|upgrade-insecure-requests"
               + "|sec-(ch-.*|fetch-.*|gpc|purpose)|x-requested-with|via|forwarded|x-real-ip"
               + "|x-forwarded-(for|host|port|prefix|proto|scheme|server)|x-envoy-.*"
+              + "|x-forwarded-(ssl|protocol)|x-original-(forwarded-for|host)|x-scheme|cdn-loop"
+              + "|l5d-(client-id|dst-canonical|orig-proto)|true-client-ip|save-data"
+              + "|cf-(connecting-ip|ipcountry|visitor)|cloudfront-(forwarded-proto|is-.*-viewer)"
               + "|grpc-(accept-)?encoding");
 
   private CredentialHeaders() {}

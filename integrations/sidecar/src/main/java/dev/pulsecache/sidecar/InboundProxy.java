@@ -69,6 +69,10 @@ record InboundProxy(
     String target = exchange.getRequest().uri();
     AbsoluteTarget url = target.startsWith("/") ? null : AbsoluteTarget.parse(target);
     if (url == null) {
+      // An HTTP/1.0 client may omit it, but the application gets an HTTP/1.1 request.
+      if (!exchange.getRequest().headers().contains("Host")) {
+        exchange.getRequest().headers().set("Host", "localhost");
+      }
       return target;
     }
     exchange.getRequest().headers().set("Host", url.authority());

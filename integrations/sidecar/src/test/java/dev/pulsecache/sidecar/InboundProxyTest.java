@@ -293,6 +293,30 @@ class InboundProxyTest extends SidecarTestBase {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"X-Scheme, https", "l5d-client-id, web", "CDN-Loop, edge", "Save-Data, on"})
+  void cachesARequestWithAHeaderOfAnIngress(String name, String value) {
+    shop.addRoute(
+        "/constant/ingress",
+        exchange -> sendResponse(exchange, 200, exchange.getRequestHeaders().getFirst(name)));
+
+    assertThat(shop.fetchUntilHit("/constant/ingress", name, value)).isEqualTo(value);
+  }
+
+  @Test
+  void givesAnHttp10RequestAHost() throws Exception {
+    shop.addRoute(
+        "/health",
+        exchange -> sendResponse(exchange, 200, "" + exchange.getRequestHeaders().get("Host")));
+    var uri = shop.sendInbound("GET /health").uri();
+
+    try (var socket = new Socket(uri.getHost(), uri.getPort())) {
+      socket.getOutputStream().write("GET /health HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("[localhost]");
+    }
+  }
+
   @Test
   void distinguishesAnUnknownOutcomeFromARefusal() throws Exception {
     var requestCount = new AtomicInteger();

@@ -77,6 +77,8 @@ class RequestChecksTest extends SidecarTestBase {
   @ParameterizedTest
   @CsvSource({
     "X-Request-Id, %s",
+    "X-Amzn-Trace-Id, Root=1-%s",
+    "sentry-trace, %s-1",
     "traceparent, 00-%s-bbbbbbbbbbbbbbbb-00",
     "b3, %s-bbbbbbbbbbbbbbbb-0"
   })

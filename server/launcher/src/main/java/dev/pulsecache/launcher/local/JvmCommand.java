@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Builds the command line of a cluster process, with JVM options that suit many per machine.
@@ -63,7 +64,8 @@ public final class JvmCommand {
   /** Returns the command that runs {@code process} on this JVM's JDK. */
   public static List<String> build(
       Path clusterFile, ClusterConfig config, ProcessConfig process, LaunchOptions options) {
-    List<String> userOptions = new ArrayList<>(config.jvmOptions());
+    List<String> userOptions = new ArrayList<>(listMemoryOptionsOfEnvironment());
+    userOptions.addAll(config.jvmOptions());
     userOptions.addAll(options.jvmOptions());
 
     List<String> command = new ArrayList<>();
@@ -96,13 +98,21 @@ public final class JvmCommand {
     command.addAll(
         CollectorOptions.listOptions(userOptions, initialHeapBytes, coreCount, processCount));
     // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
-    if (process instanceof InstanceConfig) {
+    if (process instanceof InstanceConfig && !hasHeapLimit) {
       command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
     }
     command.addAll(userOptions);
     command.addAll(List.of("-cp", getClassPath(options), options.mainClassName()));
     command.addAll(List.of("--config", clusterFile.toString(), "--id", process.id()));
     return command;
+  }
+
+  /** The JVM reads these variables too, but a default on the command line would override them. */
+  private static List<String> listMemoryOptionsOfEnvironment() {
+    return Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")
+        .flatMap(name -> Stream.of(System.getenv().getOrDefault(name, "").split("\\s+", -1)))
+        .filter(option -> option.matches("-Xm[nsx].*|-XX:(\\+Use\\w+GC|\\w+(HeapSize|RAM\\w*)=.*)"))
+        .toList();
   }
 
   /** A production process gets only the product, which bin/pulse names, and none of the tools. */
