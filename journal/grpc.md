@@ -1,0 +1,112 @@
+# gRPC
+
+## The problem
+
+Deep call chains mostly speak gRPC, and no part of the product could forward it. The aim was to cache such chains with unchanged `.proto`
+files and stubs, in Java and behind the sidecar, without a second implementation of keys, tracing or admission, and without new detectors.
+
+## One entry point
+
+`Outcomes.fetchOutcome` was already neutral about the protocol: it takes an endpoint, a key, a timeout and a trace context, and it traces,
+looks up, admits and coalesces. `GrpcEntry` calls it for both the Java server and the sidecar, so the planned `RequestGateway` class would
+have been a rename. The other shared parts:
+
+| Concern | The one implementation |
+|---|---|
+| Key | The bytes of an `HttpMessage`, with every header that the application sees |
+| Tracing | `Messages`: the same header list leaves the key and becomes the call's trace context |
+| Identity | Metadata is in the key. In Java the application's interceptors run inside the checked run; in the sidecar, `ResponsePolicy` applies HTTP's rule for credentials. The gateway's authenticator stays a feature of the service API. |
+| The sidecar's declarations | `ResponsePolicy`, `ContextResolver` and `RequestContexts.awaitResponse`, each extracted from the HTTP path |
+| A node inside an application | `EmbeddedInstance`, extracted from the Spring starter |
+
+## How a call travels
+
+These options were compared on paper; only the third was built.
+
+| Option | Assessment |
+|---|---|
+| Every call on links, with metadata, cancellation and stream frames | It needs a new wire format, flow control per stream, and a gate for rolling upgrades. Streams and writes gain nothing from a link. |
+| Every unary call on links, as HTTP does | A proxy cannot tell a unary call from a server stream, because both send one message and half-close. Writes would lose their exact deadline and cancellation. |
+| **Only cacheable calls on links; all else stays gRPC** | No frame changes. Writes and streams are transparent by construction. A plain call inside a cached method prevents the save. |
+
+A write needs no context of its own, because the store's `put` and the PostgreSQL barrier return only after the invalidation. The price is
+that writes get none of the cluster's routing or admission, and that a sidecar needs the callee's `address`.
+
+The link message is the HTTP/2 exchange as an `HttpMessage`, with trailers as `~name` lines. gRPC-Web's trailer frame would have made every
+hit scan the body. Each method is its own endpoint, so that one failed audit or one overloaded method does not affect the others.
+
+**A call that a link cannot carry exactly is repeated as plain gRPC.** The method has no side effects, so that is legal. This one rule
+replaces a copy of each transport's size checks and error texts, and covers a callee that lacks the endpoint. A timeout is not repeated,
+because that would triple the load of an overloaded callee; hence the limit of `request_timeout`.
+
+Cancellation ends only the caller's call. A run may serve several callers and its result is saved, so a cancel frame would need a count of
+the interested callers at each level, to save at most one `request_timeout` of work.
+
+## Java: wrapped builders instead of bare interceptors
+
+A `ServerInterceptor` sees a method's handler only when a call arrives on the port, and it cannot see the server's other interceptors. A call
+on a link would skip authorization. Forwarding each link call to the local port, as the Spring starter does, would make a miss cost a link
+plus a whole gRPC call. So `wrapServer` records services, interceptors and limits, and a link call runs them without a transport. What the
+builder had before the wrap is still invisible; the manual warns of it.
+
+`wrapChannel` has a second reason. The checks must know that a stub's calls are tracked, and cannot look inside a `ManagedChannel`. The
+wrapper consists of final fields, so the existing rule for containers accepts a stub exactly if it leads to a `CallRouter`.
+
+Generated messages lie in the application's packages, but assign their own fields (memoized sizes, decoded strings), which the checks refuse
+on any shared instance. Deriving `trusted_calls` from the descriptors would have trusted shared builders too, and missed the messages of
+callees. Instead an allowlist entry can cover the direct subtypes of a class, and those are not instrumented.
+
+## The sidecar: Netty's HTTP/2, not grpc-java
+
+The sidecar is on the class path of every launched process, so grpc-java there would be visible to all applications. Frames also keep
+compressed bytes and unknown metadata as they are. The authority selects the callee, because health checks and reflection have the same
+service name everywhere. Without protobuf the sidecar cannot read `idempotency_level`, so its methods are listed.
+
+## What the tests found
+
+`TransparencyTest` compares six routes with plain gRPC. The first run showed two differences:
+
+- grpc-java sends a status message with a leading space, which Netty's header validation refused. The call failed as "the application is
+  down". The proxy no longer validates, and the link format escapes the space.
+- grpc-java reports a message that exceeds the limit only after decompression as `UNKNOWN`. Through a link it is `RESOURCE_EXHAUSTED`,
+  because the link carries it uncompressed. That difference stays.
+
+Reading the code again found that a method's `Error` could leave a call open, and that one connection to an application with a limit of 100
+streams would let long streams starve cached calls.
+
+All 21 applicable cases of grpc-java's interoperability client 1.79.0 pass directly, through an entry sidecar and through a caller's sidecar
+(`integrations/grpc/interop/run.sh`).
+
+`examples/grpc/run.sh --check` found no stale read in two runs of about 20,000 and 10,000 reads with 645 writes each, under two pauses and four
+crashes. The check can fail: with the pricing service marked `constant` and sending `pulse-context: none`, 84 of its first 121 reads were stale.
+
+## Measurements
+
+All runs used 4 cores of a busy 32-core machine, shared with the load generator, so the rates are only indicative.
+
+**One call in Java** (`run.sh --call-benchmark`, rounds 3 to 5, plain and miss alternating). CPU time covers the caller and the callee.
+
+| Response | Threads | Plain, µs of CPU | Miss | Hit | Miss over plain: CPU | Time per call |
+|---|--:|--:|--:|--:|--:|--:|
+| 100 B | 1 | 367 to 394 | 188 to 206 | 2.5 to 2.8 | 0.51 to 0.53 | 0.51 to 0.56 |
+| 100 B | 8 | 118 to 173 | 55 to 59 | 2.6 to 2.7 | 0.32 to 0.50 | 0.46 to 0.69 |
+| 1 MiB | 1 | 1,104 to 2,317 | 1,271 to 2,688 | 118 to 179 | 1.11 to 1.48 | 1.30 to 1.72 |
+| 1 MiB | 8 | 1,845 to 2,480 | 2,017 to 2,843 | 182 to 210 | 1.09 to 1.15 | 1.77 to 1.91 |
+
+A small miss is cheaper than a plain call with grpc-java's default executor. A miss of 1 MiB does not meet the goal of 1.3 times in elapsed
+time. It was not profiled. The suspects are the copy from the serialized message into the `HttpMessage`, the single event loop that carries
+all bytes, and the serial collector's copies of results that the cache retains.
+
+**The chain** (`run.sh --baseline` and `--benchmark`: 32 clients, 85% reads and 15% price changes over the same skewed products). The
+baseline has no sidecars and no wrapped channels, and reads the same store and database without caching.
+
+| Run | Plain, requests/s | Cached | Plain, µs of CPU | Cached |
+|---|--:|--:|--:|--:|
+| Seconds 50 to 60 of a first pair | 1,257 | 2,602 | 2,344 | 1,222 |
+| Seconds 100 to 125 of a second pair | 1,467 | 2,953 | 1,942 | 989 |
+| Seconds 125 to 150 of that pair | 1,880 | 2,778 | 1,455 | 1,046 |
+
+That is 1.5 to 2.1 times, and misses the goal of 3. A wrong guess was that one minute would warm it up: eight JVMs compile on four cores
+for more than 75 s, and the baseline was still rising at the end. A third pair was not run. The workload also limits the gain, since each key
+is written in 15% of its requests: those writes pass two more proxy hops than in the baseline, and at least 15% of the reads miss. The
+next step is a profile of each process, on more cores.
