@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class AdmissionController {
   /** Fewer requests than this in a whole cluster overload nothing, however slow it is. */
-  private static final double MIN_CLUSTER_LIMIT = 32;
+  private static final double MIN_CLUSTER_LIMIT = 16;
 
   /** A new JVM is slow at any load, and a low limit would only take away its batching. */
   private static final double WARM_UP_CLUSTER_LIMIT = 256;

@@ -46,7 +46,7 @@ final class CriticalityClass {
 
   void finishInterval(double minLimit, long nowNs) {
     sharedLimiter.finishInterval(minLimit, nowNs);
-    isolatedLimiters.forEach(limiter -> limiter.finishInterval(minLimit / 4, nowNs));
+    isolatedLimiters.forEach(limiter -> limiter.finishInterval(minLimit / 2, nowNs));
     queues.values().forEach(queue -> queue.finishInterval(nowNs));
   }
 

@@ -65,14 +65,14 @@ public final class Admission {
     return runningHandlers.findRefusal(request);
   }
 
-  void tick(long nowNs) {
+  void tick(long nowNs, long loopDelayNs) {
     lastTickNs = nowNs;
     runningHandlers.tick(nowNs);
     long maxDelayNs = 0;
     boolean areAllStuck = !endpoints.isEmpty();
     for (HostedEndpoint endpoint : endpoints) {
       long workerDelayNs = endpoint.schedule.checkWorkerDelayNs();
-      endpoint.queueDelay.tick(nowNs, workerDelayNs);
+      endpoint.queueDelay.tick(nowNs, Math.max(workerDelayNs, loopDelayNs));
       maxDelayNs = Math.max(maxDelayNs, endpoint.queueDelay.getStandingDelayNs());
       areAllStuck &=
           endpoint.overdueHandlerCount > 0

@@ -326,7 +326,7 @@ public final class Dispatcher {
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
-    admission.tick(nowNs);
+    admission.tick(nowNs, services.scheduler().getLoopDelayNs());
     admissionController.setNetworkLatencyNs(caller.getTransitMonitor().getMeanLatencyNs());
     admissionController.tick(nowNs);
   }

@@ -32,6 +32,8 @@ public final class HandlerScheduler {
   private final SliceTimer timer = new SliceTimer();
   private @Nullable ThreadStopwatch budgetStopwatch;
   private boolean isBudgetExhausted;
+  private int waitingSliceCount;
+  private long lastWaitNs;
   private long inlineSliceCount;
   private long preemptedSliceCount;
 
@@ -59,9 +61,23 @@ public final class HandlerScheduler {
     return preemptedSliceCount;
   }
 
-  /** Returns whether a slice with this profile may run on the loop now. */
-  boolean tryStartInlineSlice(SliceProfile profile) {
+  /**
+   * Returns how long slices currently wait for the event loop. The loop runs its timers between
+   * batches of slices, so they stay on time however long this queue is.
+   */
+  public long getLoopDelayNs() {
+    return waitingSliceCount == 0 ? 0 : lastWaitNs;
+  }
+
+  void submitToLoop(HandlerThread thread) {
+    waitingSliceCount++;
+    loop.executePreemptibly(thread);
+  }
+
+  /** Takes a slice of {@link #submitToLoop}, and returns whether it may run on the loop now. */
+  boolean tryStartInlineSlice(SliceProfile profile, long submitNs) {
     long nowNs = System.nanoTime();
+    lastWaitNs = --waitingSliceCount == 0 ? 0 : nowNs - submitNs;
     if (isBudgetExhausted || !profile.isShort(nowNs)) {
       return false;
     }

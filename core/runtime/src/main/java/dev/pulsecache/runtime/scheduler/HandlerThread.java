@@ -16,6 +16,8 @@ public final class HandlerThread implements Executor, PreemptibleTask {
   /** The next slice, while it waits for the event loop. Confined to the event loop. */
   private @Nullable Runnable continuation;
 
+  private long submitNs;
+
   /** The loop's thread while it is in {@link #start} or {@link #resume}. Others read it racily. */
   private @Nullable Thread submitter;
 
@@ -60,7 +62,8 @@ public final class HandlerThread implements Executor, PreemptibleTask {
       scheduler.fixedCarrier.execute(runnableContinuation);
     } else if (Thread.currentThread().equals(submitter)) {
       continuation = runnableContinuation;
-      scheduler.loop.executePreemptibly(this);
+      submitNs = System.nanoTime();
+      scheduler.submitToLoop(this);
     } else {
       scheduler.submitToWorker(runnableContinuation, schedule);
     }
@@ -68,7 +71,7 @@ public final class HandlerThread implements Executor, PreemptibleTask {
 
   @Override
   public @Nullable Runnable prepareRun() {
-    if (scheduler.tryStartInlineSlice(schedule.profile)) {
+    if (scheduler.tryStartInlineSlice(schedule.profile, submitNs)) {
       return continuation;
     }
     scheduler.submitToWorker(requireNonNull(continuation), schedule);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.PreemptibleTask;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,40 @@ class HandlerSchedulerTest {
     runUntilInline();
 
     assertThat(endsOnLoop(Thread::yield)).isFalse();
+  }
+
+  @Test
+  void measuresTheWaitOfSlicesWhileOthersAreQueued() {
+    var delayNs = new CompletableFuture<Long>();
+    var lastRun = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          new HandlerThread(scheduler, schedule, "first", () -> {}).start();
+          loop.executePreemptibly(new DelayProbe(scheduler, delayNs));
+          new HandlerThread(scheduler, schedule, "last", () -> lastRun.complete(true)).start();
+          for (long startNs = System.nanoTime(); System.nanoTime() - startNs < 50_000_000; ) {
+            Thread.onSpinWait();
+          }
+        });
+
+    assertThat(delayNs.join()).isGreaterThanOrEqualTo(50_000_000);
+    lastRun.join();
+    assertThat(loop.submit(scheduler::getLoopDelayNs).join()).isZero();
+  }
+
+  private record DelayProbe(HandlerScheduler scheduler, CompletableFuture<Long> delayNs)
+      implements PreemptibleTask {
+    @Override
+    public Runnable prepareRun() {
+      delayNs.complete(scheduler.getLoopDelayNs());
+      return null;
+    }
+
+    @Override
+    public void finishRun() {}
+
+    @Override
+    public void handlePreemption() {}
   }
 
   @Test
