@@ -229,7 +229,7 @@ final class Limiter {
     }
     overload.recordQueue(
         longestWaitNs / tolerance.delayFactor(),
-        waitingCount,
+        getDemandCount(),
         controller.getInstanceCount(),
         nowNs < evidenceEndNs && !controller.isWarmingUp(),
         nowNs);

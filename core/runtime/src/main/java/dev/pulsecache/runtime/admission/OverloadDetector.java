@@ -21,7 +21,7 @@ final class OverloadDetector {
    * Clients that wait for their answers also move between queues, so a smaller total is no
    * overload.
    */
-  private static final int MIN_CLUSTER_WAITING_COUNT = 256;
+  private static final int MIN_CLUSTER_REQUEST_COUNT = 256;
 
   /** A queue grows if it has exceeded its previous peak by an eighth within this period. */
   private static final long GROWTH_PERIOD_NS = 500_000_000;
@@ -51,24 +51,31 @@ final class OverloadDetector {
     isShedding = true;
   }
 
-  /** Call it at every tick. A stall also forms a queue, but is not {@code isCongested}. */
+  /**
+   * Call it at every tick. A stall also forms a queue, but is not {@code isCongested}.
+   *
+   * @param requestCount the running and the waiting requests, whose sum does not depend on the
+   *     limit
+   */
   void recordQueue(
-      long longestWaitNs, int waitingCount, int instanceCount, boolean isCongested, long nowNs) {
+      long longestWaitNs, int requestCount, int instanceCount, boolean isCongested, long nowNs) {
     isShedding = nowNs < sheddingEndNs;
     if (longestWaitNs <= SHORT_WAIT_NS) {
       lastShortWaitNs = nowNs;
-      growthThresholdCount = waitingCount;
+      growthThresholdCount = requestCount;
       return;
     }
     boolean isSustained = nowNs < sheddingEndNs + RELAPSE_PERIOD_NS;
-    if (waitingCount > growthThresholdCount) {
-      growthThresholdCount = waitingCount + waitingCount / 8;
+    // Growth by half from a trough counts too, or one early peak would hide a standing queue.
+    growthThresholdCount = Math.min(growthThresholdCount, requestCount + requestCount / 2);
+    if (requestCount > growthThresholdCount) {
+      growthThresholdCount = requestCount + requestCount / 8;
       growthEndNs = nowNs + GROWTH_PERIOD_NS;
       isSustained |=
-          waitingCount > MAX_BURST_COUNT
+          requestCount > MAX_BURST_COUNT
               || (nowNs - lastShortWaitNs > MAX_BURST_NS
                   && longestWaitNs > MAX_BURST_WAIT_NS
-                  && waitingCount * instanceCount > MIN_CLUSTER_WAITING_COUNT);
+                  && requestCount * instanceCount > MIN_CLUSTER_REQUEST_COUNT);
     }
     if (isSustained && isCongested) {
       recordRefusal(nowNs);
