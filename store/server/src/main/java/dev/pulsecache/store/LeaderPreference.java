@@ -19,12 +19,16 @@ final class LeaderPreference {
   private static final long MIN_INTERVAL_NS = TimeUnit.MINUTES.toNanos(2);
   private static final long WARM_UP_NS = TimeUnit.SECONDS.toNanos(45);
 
+  /** A replica that was missing for less is still warm. */
+  private static final long MIN_RESTART_NS = TimeUnit.SECONDS.toNanos(2);
+
   /** The shards of a zone that returns hand over a second apart, in this many groups. */
   private static final int HANDOVER_GROUP_COUNT = 32;
 
   private final ReplicaConfig local;
   private ShardConfig shard;
   private long firstReadyNs = Long.MAX_VALUE;
+  private long lastPreferredReadyNs = Long.MIN_VALUE;
   private long nextHandoverNs;
 
   LeaderPreference(ShardConfig shard, ReplicaConfig local, long nowNs) {
@@ -70,9 +74,11 @@ final class LeaderPreference {
     if (!isOnAnotherHost || grantCount > MAX_GRANT_COUNT) {
       nextHandoverNs = Math.max(nextHandoverNs, nowNs + STABLE_NS);
     }
-    if (!readyFollowerIds.contains(preferred.id())) {
+    if (readyFollowerIds.contains(preferred.id())) {
+      lastPreferredReadyNs = nowNs;
+    } else {
       long waitNs =
-          nowNs - WARM_UP_NS < firstReadyNs
+          nowNs - WARM_UP_NS < firstReadyNs || nowNs - MIN_RESTART_NS < lastPreferredReadyNs
               ? STABLE_NS
               : WARM_UP_NS + TimeUnit.SECONDS.toNanos(shard.index() % HANDOVER_GROUP_COUNT);
       nextHandoverNs = Math.max(nextHandoverNs, nowNs + waitNs);

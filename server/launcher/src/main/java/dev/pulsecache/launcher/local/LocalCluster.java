@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ public final class LocalCluster implements AutoCloseable {
     OWNED,
     OWNED_TEMPORARY
   }
+
+  private static final Duration READY_PROBE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration READY_PROBE_INTERVAL = Duration.ofMillis(100);
 
   private final StateDirectory state;
   private final LaunchOptions options;
@@ -311,16 +317,43 @@ public final class LocalCluster implements AutoCloseable {
 
   /** See {@link ShardMajority#checkStop}. */
   public void checkStop(Collection<String> ids) throws IOException, InterruptedException {
-    if (DataLocations.listReplicas(config).stream()
-        .noneMatch(replica -> ids.contains(replica.id()))) {
-      return;
+    Set<String> readyIds = new HashSet<>();
+    for (ShardConfig shard : config.store().shards()) {
+      if (shard.replicas().stream().anyMatch(replica -> ids.contains(replica.id()))) {
+        readyIds.addAll(
+            collectReadyIds(
+                shard,
+                found ->
+                    found.stream().filter(id -> !ids.contains(id)).count() >= shard.getMajority()));
+      }
     }
-    List<String> readyIds =
-        getStatus().stream()
-            .filter(ProcessStatus::ready)
-            .map(status -> status.process().id())
-            .toList();
     ShardMajority.checkStop(config, ids, readyIds::contains);
+  }
+
+  /**
+   * Probes the running replicas of {@code shard} until those found ready suffice, for at most
+   * {@link #READY_PROBE_TIMEOUT}. One probe is not enough, because an election makes all of them
+   * unready.
+   */
+  Set<String> collectReadyIds(ShardConfig shard, Predicate<Set<String>> isSufficient)
+      throws IOException, InterruptedException {
+    Set<String> readyIds = new HashSet<>();
+    List<ReplicaConfig> pending = new ArrayList<>(shard.replicas());
+    pending.removeIf(replica -> options.isLocal(replica) && getPid(replica.id()).isEmpty());
+    long startNs = System.nanoTime();
+    while (true) {
+      ConcurrentTasks.runAll(pending, replica -> getStatus(replica, /* isRemoved= */ false))
+          .stream()
+          .filter(ProcessStatus::ready)
+          .forEach(status -> readyIds.add(status.process().id()));
+      pending.removeIf(replica -> readyIds.contains(replica.id()));
+      if (pending.isEmpty()
+          || isSufficient.test(readyIds)
+          || System.nanoTime() - startNs > READY_PROBE_TIMEOUT.toNanos()) {
+        return readyIds;
+      }
+      Thread.sleep(READY_PROBE_INTERVAL);
+    }
   }
 
   /** Drains one process (SIGTERM) and waits until it has exited. */

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -52,14 +53,13 @@ public final class ReplicaChanges {
   }
 
   private void checkReadyToGrow(ShardConfig shard) throws IOException, InterruptedException {
-    for (ProcessStatus status : cluster.getStatus()) {
-      if (shard.replicas().contains(status.process()) && !status.ready()) {
+    Set<String> readyIds = cluster.collectReadyIds(shard, _ -> false);
+    for (ReplicaConfig replica : shard.replicas()) {
+      if (!readyIds.contains(replica.id())) {
         throw new LaunchException(
             "shard %d needs all of its replicas to add more, but %s is not ready; start or replace it"
-                .formatted(shard.index(), status.process().id()));
+                .formatted(shard.index(), replica.id()));
       }
-    }
-    for (ReplicaConfig replica : shard.replicas()) {
       try {
         var report =
             VersionRoutes.fetchReport(cluster.getAdminClient(), replica.adminAddress()).get();
