@@ -205,6 +205,32 @@ public sealed interface Frame {
     public static final long RESEND = -2;
   }
 
+  /**
+   * Either direction: the instance that can report the sender's exit (R24).
+   *
+   * @param processId names the sender's record in the {@link ExitRegistry} of its host
+   */
+  record Witness(long processId, String instanceId, String host, int port) implements Frame {}
+
+  /** To a witness: report the exit of this process, until this link closes (R24). */
+  record ExitQuery(long processId) implements Frame {}
+
+  /**
+   * From a witness: the process of this link's {@link ExitQuery} has exited (R24).
+   *
+   * @param isReleased whether nothing derived from that process's entries is servable either
+   */
+  record ExitNotice(boolean isReleased) implements Frame {}
+
+  /** To a witness: nothing derived from this link to the exited process is servable (R24). */
+  record SuspensionDone(long processId, long linkId) implements Frame {}
+
+  /** Grantor to holder: confirm the earlier invalidations and suspensions of a height (R24). */
+  record Fence(long fenceId, int height) implements Frame {}
+
+  /** Holder to grantor: they have taken effect at every level above the grantor. */
+  record FenceAck(long fenceId, int height) implements Frame {}
+
   /** Asks the peer's event loop to answer at once. */
   record Ping() implements Frame {}
 

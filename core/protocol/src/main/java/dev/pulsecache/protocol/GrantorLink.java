@@ -13,6 +13,7 @@ public final class GrantorLink extends ProtocolLink {
   final Deadlines sentLimits = new Deadlines();
 
   final HolderMonitor monitor = new HolderMonitor(this);
+  final LinkFences fences = new LinkFences(this);
 
   int grantCount;
 
@@ -29,6 +30,10 @@ public final class GrantorLink extends ProtocolLink {
   private final LongArrayList pendingSuspensions = new LongArrayList();
   private final LongArrayList pendingResumptions = new LongArrayList();
   private List<Revocation> pendingRevocations = new ArrayList<>();
+
+  /** The id under which this link is in the process's exit record, if it is (R24). */
+  private @Nullable Long recordedLinkId;
+
   private boolean isRetired;
   private boolean isLeased;
 
@@ -95,11 +100,27 @@ public final class GrantorLink extends ProtocolLink {
 
   /** Returns a grant that has no result yet. The lease of its height precedes it on the link. */
   int allocateGrant(int height) {
+    addToExitRecord();
     if (!sentLimits.hasHeight(height)) {
       sentLimits.addHeight(height);
       sendLease(manager.clock.getMonotonicNs());
     }
     return manager.grantor.allocateGrant(this);
+  }
+
+  /** R24: call it before the first grant is sent. */
+  void addToExitRecord() {
+    if (recordedLinkId == null && exits.witness != null) {
+      // No holder confirms an id that it has not given.
+      recordedLinkId = holderLinkId == null ? Long.MIN_VALUE + id : holderLinkId;
+      exits.witness.registry.addCallerLink(recordedLinkId);
+    }
+  }
+
+  void removeFromExitRecord() {
+    if (recordedLinkId != null && exits.witness != null) {
+      exits.witness.registry.removeCallerLink(recordedLinkId);
+    }
   }
 
   /** R15: returns the id of this link's grant of {@code guard}, and sends it if it is new. */
@@ -152,6 +173,12 @@ public final class GrantorLink extends ProtocolLink {
         monitor.clearSlowness();
       }
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
+      case Frame.Witness announcement -> peerWitness = announcement;
+      case Frame.FenceAck ack -> fences.handleAck(ack);
+      case Frame.ExitQuery query when exits.witness != null ->
+          exits.witness.handleQuery(this, query.processId());
+      case Frame.SuspensionDone confirmation when exits.witness != null ->
+          exits.witness.handleConfirmation(confirmation);
       default -> rejectFrame(frame);
     }
     if (isSilent && !monitor.isUnreachable(nowNs)) {
@@ -168,13 +195,37 @@ public final class GrantorLink extends ProtocolLink {
     }
   }
 
-  /** R7: a closed connection is not an acknowledgement, so the grants stay until they lapse. */
+  /**
+   * R7: a closed connection is not an acknowledgement, so the grants stay until they lapse, or
+   * until the holder's witness releases them (R24).
+   */
   @Override
   void handleClose() {
     pendingInvalidations.clear();
     pendingRevocations.clear();
     pendingSuspensions.clear();
     pendingResumptions.clear();
+    if (peerWitness != null && mayBeServed(manager.clock.getMonotonicNs())) {
+      var _ = exits.sendQuery(peerWitness, this::handleExit);
+    }
+  }
+
+  private void handleExit(Frame.ExitNotice notice) {
+    if (notice.isReleased()) {
+      retire();
+    }
+  }
+
+  /** Returns whether anything derived from this link's grants may be servable. */
+  boolean mayBeServed(long nowNs) {
+    return grantCount > 0 && !isRetired && !haveLimitsPassed(nowNs);
+  }
+
+  void sendFence(Frame.Fence fence) {
+    if (supportsVersion(ClusterVersion.V2)) {
+      sendBatches(); // A fence covers only the frames that precede it.
+      send(fence);
+    }
   }
 
   /** Every sample gives a safe conversion, so keep the one that gives the latest deadlines. */
@@ -221,6 +272,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   private void enqueueGrantId(LongArrayList batch, long grantId) {
+    fences.recordChange();
     if (!isClosed) {
       if (batch.isEmpty()) {
         manager.runBeforeFlush(this::flushBatches);
@@ -318,6 +370,7 @@ public final class GrantorLink extends ProtocolLink {
     if (isSilent) {
       return;
     }
+    announceWitness();
     // A lease covers only what was neither invalidated nor suspended before it.
     sendBatches();
     int heightMask = sentLimits.heightMask | 1;

@@ -44,6 +44,9 @@ public final class HolderLink extends ProtocolLink {
   /** Whether the migration of an open link is in its last round. */
   private boolean isGoingAway;
 
+  /** Null unless the grantor's witness has been asked, and has reported no exit yet (R24). */
+  private @Nullable FrameSink witnessLink;
+
   private boolean isRetired;
   private boolean hasSuspendedEntries;
 
@@ -290,6 +293,11 @@ public final class HolderLink extends ProtocolLink {
         grantorOutageDistance = outage.distance();
         manager.requestLeaseRenewal();
       }
+      case Frame.Witness announcement -> peerWitness = announcement;
+      case Frame.Fence fence -> {
+        var ack = new Frame.FenceAck(fence.fenceId(), fence.height());
+        runWhenChangesTakeEffect(fence.height(), () -> send(ack));
+      }
       case Frame.Guard guard -> installGuard(guard);
       case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
       case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->
@@ -311,6 +319,7 @@ public final class HolderLink extends ProtocolLink {
       manager.requestLeaseRenewal();
     }
     lease.extend(renewal);
+    announceWitness();
     confirmPeer();
     long nowNs = manager.clock.getMonotonicNs();
     if (lease.getState() == State.AWAITING_LEASE || lease.getState() == State.LATE) {
@@ -362,7 +371,33 @@ public final class HolderLink extends ProtocolLink {
     if (lease.getState() == State.CURRENT) {
       lease.transitionTo(State.RECOVERING);
     }
+    if (peerWitness != null && isConfirmed && !(isGoingAway && entriesByGrantId.isEmpty())) {
+      var confirmation = new Frame.SuspensionDone(peerWitness.processId(), publicId);
+      witnessLink = exits.sendQuery(peerWitness, _ -> handleExit(confirmation));
+    }
     startMigration();
+  }
+
+  /** R24: the grantor's own grantors wait until nothing derived from this link is servable. */
+  private void handleExit(Frame.SuspensionDone confirmation) {
+    FrameSink toWitness = witnessLink;
+    if (toWitness == null) {
+      return;
+    }
+    witnessLink = null;
+    setEntriesSuspended(true);
+    if (lease.acceptsDependents()) {
+      leaveLeaseLimits();
+    }
+    runWhenChangesTakeEffect(0, () -> toWitness.send(confirmation));
+  }
+
+  /**
+   * Runs {@code action} when this link's invalidations and suspensions so far, of entries from
+   * {@code height} upwards, have taken effect at every level.
+   */
+  private void runWhenChangesTakeEffect(int height, Runnable action) {
+    tasks.runAfterEarlierTasks(() -> LinkFences.awaitHolders(manager, height + 1, action));
   }
 
   private void startMigration() {

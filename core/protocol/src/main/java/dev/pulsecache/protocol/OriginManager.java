@@ -33,6 +33,7 @@ public final class OriginManager extends Manager {
   /** The ranges of the results that are not freed. */
   private final RangeIndex scannedRanges = new RangeIndex();
 
+  private final ExitTracker exitTracker = new ExitTracker(this);
   private final HotKeyTable hotKeys = new HotKeyTable();
 
   /** The results for which a barrier waits, so that their fan-out counts for its key. */
@@ -60,6 +61,10 @@ public final class OriginManager extends Manager {
   /** Call it before the term serves a read. */
   public void setUnloggedBarriers(UnloggedBarriers barriers) {
     unloggedBarriers = barriers;
+  }
+
+  public ExitTracker getExitTracker() {
+    return exitTracker;
   }
 
   private void startServing() {
@@ -424,6 +429,7 @@ public final class OriginManager extends Manager {
     if (isClosed) {
       return;
     }
+    exitTracker.tick(nowNs);
     super.handleTick(nowNs);
     registry.tick(nowNs);
     if (registry.hasPredecessorLapsed()) {
@@ -481,6 +487,7 @@ public final class OriginManager extends Manager {
    */
   public void close() {
     isClosed = true;
+    exitTracker.stopQueries();
     for (GrantorLink link : grantor.links.values()) {
       if (!link.isClosed) {
         link.close("the store replica stopped leading");

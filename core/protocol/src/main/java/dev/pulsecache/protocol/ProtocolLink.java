@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One end of a link. Confined to the manager's thread. */
 public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
@@ -10,16 +11,22 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   final int id;
 
   final Manager manager;
+  final ExitTracker exits;
 
   boolean isClosed;
+
+  /** The instance that can report the peer's exit, if the peer has named one (R24). */
+  Frame.@Nullable Witness peerWitness;
 
   private final FrameSink sink;
   private final String peerName;
   private long lastReceivedNs;
+  private boolean isWitnessAnnounced;
 
   ProtocolLink(Manager manager, FrameSink sink, String peerName) {
     this.id = manager.allocateLinkId();
     this.manager = manager;
+    this.exits = ExitTracker.of(manager);
     this.sink = sink;
     this.peerName = peerName;
   }
@@ -60,6 +67,14 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   final void send(Frame frame) {
     if (!manager.hasFailed()) {
       sink.send(frame);
+    }
+  }
+
+  final void announceWitness() {
+    Frame.Witness announcement = isWitnessAnnounced ? null : exits.announcement.get();
+    if (announcement != null && supportsVersion(ClusterVersion.V2)) {
+      isWitnessAnnounced = true;
+      send(announcement);
     }
   }
 

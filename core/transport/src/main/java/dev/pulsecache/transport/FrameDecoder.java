@@ -89,6 +89,17 @@ final class FrameDecoder {
       case FrameHeader.HOLDER_PONG -> new Frame.HolderPong(input.readBoolean());
       case FrameHeader.SHARD_OUTAGE ->
           new Frame.ShardOutage(readBoundedVarint(input, "distance", Frame.ShardOutage.NONE));
+      case FrameHeader.WITNESS ->
+          new Frame.Witness(
+              input.readLong(), readString(input), readString(input), input.readUnsignedShort());
+      case FrameHeader.EXIT_QUERY -> new Frame.ExitQuery(input.readLong());
+      case FrameHeader.EXIT_NOTICE -> new Frame.ExitNotice(input.readBoolean());
+      case FrameHeader.SUSPENSION_DONE ->
+          new Frame.SuspensionDone(input.readLong(), input.readLong());
+      case FrameHeader.FENCE ->
+          new Frame.Fence(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
+      case FrameHeader.FENCE_ACK ->
+          new Frame.FenceAck(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
       case FrameHeader.GO_AWAY -> new Frame.GoAway();
       case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
       case FrameHeader.END_LEASE -> new Frame.EndLease();

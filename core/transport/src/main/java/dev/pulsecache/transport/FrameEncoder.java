@@ -81,6 +81,28 @@ final class FrameEncoder {
           output.writeInt(FrameHeader.encode(FrameHeader.HOLDER_PONG, 1)).writeBoolean(hasCallers);
       case Frame.ShardOutage(int distance) ->
           output.writeInt(FrameHeader.encode(FrameHeader.SHARD_OUTAGE, 1)).writeByte(distance);
+      case Frame.Witness witness -> writeWitness(output, witness);
+      case Frame.ExitQuery(long processId) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.EXIT_QUERY, Long.BYTES))
+              .writeLong(processId);
+      case Frame.ExitNotice(boolean isReleased) ->
+          output.writeInt(FrameHeader.encode(FrameHeader.EXIT_NOTICE, 1)).writeBoolean(isReleased);
+      case Frame.SuspensionDone(long processId, long linkId) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.SUSPENSION_DONE, 2 * Long.BYTES))
+              .writeLong(processId)
+              .writeLong(linkId);
+      case Frame.Fence(long fenceId, int height) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.FENCE, Long.BYTES + 1))
+              .writeLong(fenceId)
+              .writeByte(height);
+      case Frame.FenceAck(long fenceId, int height) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.FENCE_ACK, Long.BYTES + 1))
+              .writeLong(fenceId)
+              .writeByte(height);
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
       case Frame.Congestion(long requestId, int sourceId) ->
           output
@@ -193,6 +215,15 @@ final class FrameEncoder {
       writePosition(output, position);
     }
     finishFrame(output, headerIndex, FrameHeader.LEASE);
+  }
+
+  private static void writeWitness(ByteBuf output, Frame.Witness witness) {
+    int headerIndex = startFrame(output);
+    output.writeLong(witness.processId());
+    writeString(output, witness.instanceId());
+    writeString(output, witness.host());
+    output.writeShort(witness.port());
+    finishFrame(output, headerIndex, FrameHeader.WITNESS);
   }
 
   private static void writePosition(ByteBuf output, StorePosition position) {

@@ -96,7 +96,7 @@ public final class NativeThreads {
     }
   }
 
-  private static MethodHandle findFunction(String name, MemoryLayout... parameters) {
+  static MethodHandle findFunction(String name, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));

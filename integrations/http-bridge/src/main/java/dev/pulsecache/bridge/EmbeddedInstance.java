@@ -7,6 +7,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.ProcessHost;
+import dev.pulsecache.runtime.ExitWitness;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -38,6 +39,7 @@ public record EmbeddedInstance(ProcessHost host, ServiceNode node, InstanceConfi
       ServiceNode node =
           ServiceNode.startClient(host.getLoop(), cluster, config, host.createNodeOptions());
       host.addCloseAction(node::close);
+      host.addCloseAction(ExitWitness.start(node, config)::close);
       var instance = new EmbeddedInstance(host, node, config);
       instance.bindTo(host.getMeterRegistry());
       AdminServer adminServer = host.startAdminServer(config.adminAddress(), node::isReady);

@@ -15,6 +15,7 @@ import dev.pulsecache.http.VersionRoutes;
 import dev.pulsecache.launcher.local.ReplicaHistory;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.ExitWitness;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.Sidecar;
@@ -128,6 +129,7 @@ public final class PulseProcess implements AutoCloseable {
       ProcessHost.registerZone(host.getMeterRegistry(), processConfig);
       if (processConfig instanceof InstanceConfig instance) {
         ServiceNode node = process.findServiceNode().orElseThrow();
+        host.addCloseAction(ExitWitness.start(node, instance)::close);
         process.cacheState =
             host.synchronizeCacheState(process.adminServer, node, instance, clusterFile);
         node.updateConfig(config);

@@ -12,6 +12,7 @@ import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteId;
 import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
+import dev.pulsecache.transport.WitnessLinks;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,7 @@ final class LeaderTerm {
     this.manager =
         new OriginManager(
             context.clock(), context.config().lease(), context.config().memory(), log);
+    manager.getExitTracker().startQueries(new WitnessLinks(context.transport()));
     this.blocks = new ExternalBlocks(manager, shardState.rows);
     this.ownership =
         new OwnershipCheck(

@@ -23,6 +23,7 @@ final class Cluster {
   final Coverage coverage = new Coverage();
   final FreshnessInvariant freshness;
   final Network network;
+  final SimulatedWitnesses witnesses = new SimulatedWitnesses(this);
   final List<SimulatedShard> shards = new ArrayList<>();
 
   /** The latest run of each instance, by service index and instance index. */

@@ -52,6 +52,10 @@ final class Coverage {
     /** A response that had been stale became servable again, after a write restored its input. */
     SERVABLE_AFTER_REVERTED_WRITE,
     VERSION_1_LINK,
+    EXIT_QUERY_ABOUT_LIVE_PROCESS,
+    CONFIRMED_SUSPENSION,
+    CONFIRMED_FENCE,
+    RELEASE_BY_WITNESS,
     PINGED_HOLDER,
     COMMIT_BEFORE_INHERITED_WAIT,
     RERUN,

@@ -179,6 +179,10 @@ final class ManagerLoop {
                     : () -> {
                       cluster.coverage.incrementIf(
                           frame instanceof Frame.EndLease, Path.ENDED_LEASE);
+                      cluster.coverage.incrementIf(
+                          frame instanceof Frame.FenceAck, Path.CONFIRMED_FENCE);
+                      cluster.coverage.incrementIf(
+                          frame instanceof Frame.SuspensionDone, Path.CONFIRMED_SUSPENSION);
                       link.receive(frame);
                     }),
         () -> execute(link::onClosed));

@@ -18,7 +18,7 @@ enum Scenario {
   OUTAGES(listScaledLeases(2 * SECOND_NS), true),
   LONG_LEASE_FAULTS(listScaledLeases(4 * SECOND_NS), false),
   LONG_LEASE_OUTAGES(listScaledLeases(4 * SECOND_NS), true),
-  /** The default lease. Mixed leases are those of an upgrade. */
+  /** The default lease, and witnesses (R24). Mixed leases are those of an upgrade. */
   DEFAULT_LEASE_FAULTS(List.of(LeaseSettings.DEFAULT, LeaseSettings.VERSION_1_DEFAULT), false),
   DEFAULT_LEASE_OUTAGES(List.of(LeaseSettings.DEFAULT, LeaseSettings.VERSION_1_DEFAULT), true);
 
@@ -36,6 +36,11 @@ enum Scenario {
     this.maxLeaseNs = leases.stream().mapToLong(LeaseSettings::leaseDurationNs).max().orElseThrow();
     this.hasOutages = hasOutages;
     this.faultPeriodNs = 7 * maxLeaseNs / (hasOutages ? 1 : 2);
+  }
+
+  /** Without witnesses, every crash tests the timeouts of R7. */
+  boolean hasWitnesses() {
+    return this == DEFAULT_LEASE_FAULTS || this == DEFAULT_LEASE_OUTAGES;
   }
 
   private static List<LeaseSettings> listScaledLeases(long maxLeaseNs) {

@@ -47,6 +47,7 @@ final class ServiceInstance implements Server {
     this.client = new SimulatedCaller(cluster, manager, loop);
     this.outgoingReads = new CheckedCoalescer(cluster, process, client::sendRequest);
     this.incomingReads = new CheckedCoalescer(cluster, process, this::executeRead);
+    cluster.witnesses.addInstance(this);
     manager.setGuardThreshold(cluster.profile.guardThreshold());
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(

@@ -151,6 +151,7 @@ final class SimulatedLeaderTerm implements OriginLog {
     MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
     this.manager = new OriginManager(replica.process.getClock(), replica.settings, limits, this);
     this.loop = new ManagerLoop(cluster, replica.process, manager, limits);
+    manager.getExitTracker().startQueries(cluster.witnesses.createConnector(loop));
     loop.startTicks(replica.settings, () -> {});
   }
 

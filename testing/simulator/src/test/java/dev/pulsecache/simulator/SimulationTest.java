@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,21 +18,20 @@ class SimulationTest {
   void seedsKeepEveryInvariantAndReachEveryPath() {
     SeedRange faults = SeedRange.runSeeds(Scenario.FAULTS, 0, FAULT_SEED_COUNT, 2);
     SeedRange outages = SeedRange.runSeeds(Scenario.OUTAGES, 0, OUTAGE_SEED_COUNT, 2);
+    SeedRange exits = SeedRange.runSeeds(Scenario.DEFAULT_LEASE_FAULTS, 0, 600, 2);
 
+    assertThat(exits.failuresBySeed).as("--scenario default_lease_faults").isEmpty();
     assertThat(faults.failuresBySeed).as("--scenario faults").isEmpty();
     assertThat(outages.failuresBySeed).as("--scenario outages").isEmpty();
     assertThat(Coverage.getCounters())
         .allMatch(
-            counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);
+            counter ->
+                Stream.of(faults, outages, exits)
+                    .anyMatch(range -> range.coverage.getCount(counter) > 0));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "LONG_LEASE_FAULTS, 1500",
-    "LONG_LEASE_OUTAGES, 400",
-    "DEFAULT_LEASE_FAULTS, 600",
-    "DEFAULT_LEASE_OUTAGES, 200"
-  })
+  @CsvSource({"LONG_LEASE_FAULTS, 1500", "LONG_LEASE_OUTAGES, 400", "DEFAULT_LEASE_OUTAGES, 200"})
   void seedsKeepEveryInvariantWithOtherLeases(Scenario scenario, int seedCount) {
     assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
   }

@@ -22,6 +22,7 @@ class SpinModelTest {
   private static final Path MIGRATION_MODEL = Path.of("src/test/spin/migration.pml");
   private static final Path RESHARDING_MODEL = Path.of("src/test/spin/resharding.pml");
   private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
+  private static final Path EXIT_MODEL = Path.of("src/test/spin/exit.pml");
   private static final Path GROUP_MODEL = Path.of("src/test/spin/groups.pml");
 
   @TempDir Path workingDirectory;
@@ -289,6 +290,27 @@ class SpinModelTest {
       })
   void weakenedGroupServesStaleValue(String clause) throws Exception {
     assertServesStaleValue(GROUP_MODEL, "-DWEAKEN_R22_" + clause);
+  }
+
+  @Test
+  void exitModelHasNoCounterexample() throws Exception {
+    assertHasNoCounterexample(EXIT_MODEL, "-DFRESHNESS_ONLY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXIT",
+        "CALLERS",
+        "RECORD_FIRST",
+        "OWN_TASKS",
+        "FENCE",
+        "FENCE_ORDER",
+        "CLOSED_LINK",
+        "HOLDER_TASKS"
+      })
+  void weakenedExitRuleServesStaleValue(String clause) throws Exception {
+    assertServesStaleValue(EXIT_MODEL, "-DWEAKEN_R24_" + clause);
   }
 
   private void assertHasNoCounterexample(Path model, String macros) throws Exception {
