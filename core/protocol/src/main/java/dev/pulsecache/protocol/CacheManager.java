@@ -44,7 +44,6 @@ public final class CacheManager extends Manager {
   boolean isIdle;
 
   private final long incarnationId;
-  private final ExitTracker exitTracker = new ExitTracker(this);
   private final Map<String, LinkGroup> groupsByName = new LinkedHashMap<>();
   private final AtomicInteger clearCount = new AtomicInteger();
   private final RenewalWaiters renewalWaiters = new RenewalWaiters(this);
@@ -75,10 +74,6 @@ public final class CacheManager extends Manager {
    */
   public void setRerunExecutor(Consumer<Rerun> executor) {
     earlyCutoff.executor = executor;
-  }
-
-  public ExitTracker getExitTracker() {
-    return exitTracker;
   }
 
   /** Sets what sends the calls of a {@link Migration}. Without it, no result survives a failure. */
@@ -410,7 +405,6 @@ public final class CacheManager extends Manager {
 
   @Override
   void handleTick(long nowNs) {
-    exitTracker.tick(nowNs);
     super.handleTick(nowNs);
     if (!renewalWaiters.isEmpty()) {
       requestLeaseRenewal();

@@ -28,13 +28,6 @@ public final class ExitTracker {
     this.manager = manager;
   }
 
-  static ExitTracker of(Manager manager) {
-    return switch (manager) {
-      case CacheManager cache -> cache.getExitTracker();
-      case OriginManager origin -> origin.getExitTracker();
-    };
-  }
-
   /** Makes the manager ask the witness of each peer whose link closes. */
   public void startQueries(WitnessConnector newConnector) {
     connector = newConnector;

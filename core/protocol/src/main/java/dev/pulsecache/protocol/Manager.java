@@ -36,6 +36,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   final Grantor grantor;
   final Deadlines leaseLimits = new Deadlines();
   final WorkQueue work = new WorkQueue();
+  final ExitTracker exitTracker = new ExitTracker(this);
 
   @Nullable BiConsumer<Enum<?>, Enum<?>> transitionListener;
 
@@ -71,6 +72,10 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   /** Sets what learns, once and on the manager's thread, that the manager has failed. */
   public final void setFailureListener(Consumer<Throwable> listener) {
     failureListener = listener;
+  }
+
+  public final ExitTracker getExitTracker() {
+    return exitTracker;
   }
 
   /** Replaces {@link LeaseSettings#getRetentionNs}. Simulations lower it. */
@@ -130,6 +135,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   void handleTick(long nowNs) {
     boolean isScanDue = isScanRequested || nowNs >= nextScanNs;
     isScanRequested = false;
+    exitTracker.tick(nowNs);
     grantor.tick(nowNs, isScanDue);
     if (isScanDue) {
       nextScanNs = nowNs + settings.getScanIntervalNs();

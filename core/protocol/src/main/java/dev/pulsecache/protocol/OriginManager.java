@@ -33,7 +33,6 @@ public final class OriginManager extends Manager {
   /** The ranges of the results that are not freed. */
   private final RangeIndex scannedRanges = new RangeIndex();
 
-  private final ExitTracker exitTracker = new ExitTracker(this);
   private final HotKeyTable hotKeys = new HotKeyTable();
 
   /** The results for which a barrier waits, so that their fan-out counts for its key. */
@@ -61,10 +60,6 @@ public final class OriginManager extends Manager {
   /** Call it before the term serves a read. */
   public void setUnloggedBarriers(UnloggedBarriers barriers) {
     unloggedBarriers = barriers;
-  }
-
-  public ExitTracker getExitTracker() {
-    return exitTracker;
   }
 
   private void startServing() {
@@ -429,7 +424,6 @@ public final class OriginManager extends Manager {
     if (isClosed) {
       return;
     }
-    exitTracker.tick(nowNs);
     super.handleTick(nowNs);
     registry.tick(nowNs);
     if (registry.hasPredecessorLapsed()) {

@@ -26,7 +26,7 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   ProtocolLink(Manager manager, FrameSink sink, String peerName) {
     this.id = manager.allocateLinkId();
     this.manager = manager;
-    this.exits = ExitTracker.of(manager);
+    this.exits = manager.exitTracker;
     this.sink = sink;
     this.peerName = peerName;
   }

@@ -3,6 +3,7 @@ package dev.pulsecache.runtime;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.ExitRegistry;
+import dev.pulsecache.protocol.ExitTracker;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.transport.FileExitRegistry;
 import dev.pulsecache.transport.WitnessLinks;
@@ -23,7 +24,7 @@ public final class ExitWitness implements AutoCloseable {
 
   private final ServiceNode node;
   private final InstanceConfig instance;
-  private @Nullable FileExitRegistry registry;
+  private @Nullable FileExitRegistry fileRegistry;
   private boolean isWitnessSelected;
   private Frame.@Nullable Witness announcement;
 
@@ -35,20 +36,8 @@ public final class ExitWitness implements AutoCloseable {
   /** Close the result before {@code node}, whose closing links would otherwise start queries. */
   public static ExitWitness start(ServiceNode node, InstanceConfig instance) {
     var witness = new ExitWitness(node, instance);
-    node.transport
-        .getLoop()
-        .execute(
-            () -> node.manager.getExitTracker().startQueries(new WitnessLinks(node.transport)));
     try {
-      var registry = new FileExitRegistry(FileExitRegistry.DEFAULT_DIRECTORY);
-      witness.registry = registry;
-      node.transport
-          .getLoop()
-          .execute(
-              () ->
-                  node.manager
-                      .getExitTracker()
-                      .joinRegistry(registry, () -> witness.getAnnouncement(registry)));
+      witness.fileRegistry = new FileExitRegistry(FileExitRegistry.DEFAULT_DIRECTORY);
     } catch (IOException e) {
       logger.info(
           "Writes will wait for a lease if this process is killed, because it cannot create a file"
@@ -56,7 +45,26 @@ public final class ExitWitness implements AutoCloseable {
           FileExitRegistry.DEFAULT_DIRECTORY,
           e.toString());
     }
+    witness.configureManager(witness.fileRegistry);
     return witness;
+  }
+
+  /** For simulations, whose processes have no files. */
+  public static void start(ServiceNode node, InstanceConfig instance, ExitRegistry registry) {
+    new ExitWitness(node, instance).configureManager(registry);
+  }
+
+  private void configureManager(@Nullable ExitRegistry registry) {
+    ExitTracker tracker = node.manager.getExitTracker();
+    node.transport
+        .getLoop()
+        .execute(
+            () -> {
+              tracker.startQueries(new WitnessLinks(node.transport));
+              if (registry != null) {
+                tracker.joinRegistry(registry, () -> getAnnouncement(registry));
+              }
+            });
   }
 
   /** A store follower may relay the frame, so it waits for the finalization of the upgrade. */
@@ -95,8 +103,8 @@ public final class ExitWitness implements AutoCloseable {
 
   @Override
   public void close() {
-    if (registry != null) {
-      registry.close();
+    if (fileRegistry != null) {
+      fileRegistry.close();
     }
     node.transport.getLoop().runUnlessStopped(node.manager.getExitTracker()::stopQueries);
   }

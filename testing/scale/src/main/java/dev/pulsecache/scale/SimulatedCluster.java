@@ -23,6 +23,7 @@ import dev.pulsecache.inmemory.SimulatedHost;
 import dev.pulsecache.inmemory.SimulatedZone;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.ExitWitness;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.workload.Workload;
@@ -38,6 +39,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -67,6 +69,8 @@ final class SimulatedCluster {
 
   private final Map<String, Node> nodesById = new LinkedHashMap<>();
   private final Map<Address, Node> nodesByAddress = new HashMap<>();
+  private final Map<String, List<HostExitRegistry>> exitRecordsByHost = new HashMap<>();
+  private final Map<Node, HostExitRegistry> exitRecordsByNode = new HashMap<>();
   private final InMemoryLogFactory logFactory = new InMemoryLogFactory();
   private final Map<String, SimulatedHost> hostsByName = new LinkedHashMap<>();
   private final Map<String, SimulatedHost> hostsByDescription = new TreeMap<>();
@@ -258,10 +262,19 @@ final class SimulatedCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (config instanceof InstanceConfig instance) {
+      var exitRecord =
+          new HostExitRegistry(
+              exitRecordsByHost.computeIfAbsent(
+                  config.linkAddress().host(), _ -> new ArrayList<>()));
+      exitRecordsByNode.put(node, exitRecord);
+      ExitWitness.start(requireNonNull(node.service), instance, exitRecord);
+    }
   }
 
   void stopNode(Node node) {
     node.process.stop();
+    Optional.ofNullable(exitRecordsByNode.remove(node)).ifPresent(HostExitRegistry::recordExit);
     stoppedCount++;
     probeGateways(); // A stopped gateway refuses connections, so no request waits for a probe.
   }
