@@ -19,7 +19,7 @@ public record WitnessLinks(Transport transport) implements WitnessConnector {
             listener.accept(frame);
           }
 
-          /** Without an answer, the lease decides. */
+          // Without an answer, the lease decides.
           @Override
           public void onClosed(String reason) {}
         });
