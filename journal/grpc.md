@@ -47,7 +47,8 @@ the interested callers at each level, to save at most one `request_timeout` of w
 A `ServerInterceptor` sees a method's handler only when a call arrives on the port, and it cannot see the server's other interceptors. A call
 on a link would skip authorization. Forwarding each link call to the local port, as the Spring starter does, would make a miss cost a link
 plus a whole gRPC call. So `wrapServer` records services, interceptors and limits, and a link call runs them without a transport. What the
-builder had before the wrap is still invisible; the manual warns of it.
+builder had before the wrap was invisible, so an authorizing interceptor on it was skipped on links, and a channel's interceptor lost its metadata. A warning
+in the manual is no fix for that. `PulseGrpc` now creates both builders itself (`newServerBuilder`, `newChannelBuilder`), at the cost of Netty's own options.
 
 `wrapChannel` has a second reason. The checks must know that a stub's calls are tracked, and cannot look inside a `ManagedChannel`. The
 wrapper consists of final fields, so the existing rule for containers accepts a stub exactly if it leads to a `CallRouter`.

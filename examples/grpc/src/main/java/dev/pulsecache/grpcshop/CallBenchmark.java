@@ -2,9 +2,10 @@ package dev.pulsecache.grpcshop;
 
 import com.google.protobuf.ByteString;
 import dev.pulsecache.grpc.PulseGrpc;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
-import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -48,10 +49,13 @@ public final class CallBenchmark {
     Path clusterFile = Path.of(arguments[0]);
     PulseGrpc caller = PulseGrpc.start(CallBenchmark.class, clusterFile, "offers-0");
     PulseGrpc callee = PulseGrpc.start(CallBenchmark.class, clusterFile, "catalog-0");
-    ManagedChannel plain = createChannelBuilder(startServer(createServerBuilder())).build();
-    Server cachingServer = startServer(callee.wrapServer(createServerBuilder()));
-    ManagedChannel cached =
-        caller.wrapChannel("catalog", createChannelBuilder(cachingServer)).build();
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var credentials = InsecureChannelCredentials.create();
+    String plainTarget = startServer(NettyServerBuilder.forAddress(address));
+    String cachingTarget =
+        startServer(callee.newServerBuilder(address, InsecureServerCredentials.create()));
+    ManagedChannel plain = Grpc.newChannelBuilder(plainTarget, credentials).build();
+    ManagedChannel cached = caller.newChannelBuilder("catalog", cachingTarget, credentials).build();
     var nextId = new AtomicInteger(1);
     for (int sign : new int[] {1, -1}) {
       for (int round = 1; round <= ROUND_COUNT; round++) {
@@ -78,16 +82,8 @@ public final class CallBenchmark {
         () -> images.getImage(Product.newBuilder().setId(ids.getAsInt()).build()));
   }
 
-  private static ServerBuilder<?> createServerBuilder() {
-    return NettyServerBuilder.forAddress(
-        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-  }
-
-  private static Server startServer(ServerBuilder<?> builder) throws IOException {
-    return builder.addService(new ImageService()).build().start();
-  }
-
-  private static ManagedChannelBuilder<?> createChannelBuilder(Server server) {
-    return ManagedChannelBuilder.forAddress("127.0.0.1", server.getPort()).usePlaintext();
+  /** Returns the server's target. */
+  private static String startServer(ServerBuilder<?> builder) throws IOException {
+    return "127.0.0.1:" + builder.addService(new ImageService()).build().start().getPort();
   }
 }

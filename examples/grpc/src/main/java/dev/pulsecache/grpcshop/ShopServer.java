@@ -7,6 +7,9 @@ import dev.pulsecache.grpc.PulseGrpc;
 import dev.pulsecache.postgres.PostgresTracker;
 import io.grpc.BindableService;
 import io.grpc.Channel;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -37,11 +40,12 @@ public final class ShopServer {
               new PromotionsService(pulse, connectToDatabase(), connect(pulse, "catalog"));
           default -> new CatalogService(pulse);
         };
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(name));
     ServerBuilder<?> builder =
-        NettyServerBuilder.forAddress(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(name)));
-    Server server =
-        (IS_PLAIN ? builder : pulse.wrapServer(builder)).addService(service).build().start();
+        IS_PLAIN
+            ? NettyServerBuilder.forAddress(address)
+            : pulse.newServerBuilder(address, InsecureServerCredentials.create());
+    Server server = builder.addService(service).build().start();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -54,9 +58,13 @@ public final class ShopServer {
   }
 
   private static Channel connect(PulseGrpc pulse, String service) {
+    String target = "127.0.0.1:" + getPort(service);
+    var credentials = InsecureChannelCredentials.create();
     ManagedChannelBuilder<?> builder =
-        ManagedChannelBuilder.forAddress("127.0.0.1", getPort(service)).usePlaintext();
-    return (IS_PLAIN ? builder : pulse.wrapChannel(service, builder)).build();
+        IS_PLAIN
+            ? Grpc.newChannelBuilder(target, credentials)
+            : pulse.newChannelBuilder(service, target, credentials);
+    return builder.build();
   }
 
   private static int getPort(String service) {

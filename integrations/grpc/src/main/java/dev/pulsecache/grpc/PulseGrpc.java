@@ -15,9 +15,16 @@ import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.IoLoop;
+import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.ServerBuilder;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,30 +71,37 @@ public final class PulseGrpc implements AutoCloseable {
   }
 
   /**
-   * Returns a builder of a server that caches, and that other instances call over links. Add the
-   * services, the interceptors and the size limits to the result: a call on a link does not pass
-   * through what {@code builder} already has.
+   * Returns a builder of a server that caches, and that other instances call over links. It takes
+   * no existing builder, because a call on a link would skip the interceptors of that.
    *
    * @throws IllegalStateException if this instance has a server already
    */
-  public ServerBuilder<?> wrapServer(ServerBuilder<?> builder) {
+  public ServerBuilder<?> newServerBuilder(SocketAddress address, ServerCredentials credentials) {
     if (hasServer.getAndSet(true)) {
       throw new IllegalStateException(
           "the instance " + instance.config().id() + " has a server already");
     }
-    return new CachingServerBuilder(this, builder);
+    return new CachingServerBuilder(this, NettyServerBuilder.forAddress(address, credentials));
   }
 
   /**
    * Returns a builder of channels to {@code service}, whose cacheable calls hit in this process.
-   * Add the interceptors and the size limits to the result: a call on a link does not pass through
-   * what {@code builder} already has.
    *
    * @param service the callee's name in the cluster file
-   * @throws InvalidInputException if the cluster file has no such service
+   * @param target the address for plain calls, as in {@link Grpc#newChannelBuilder}
+   * @throws InvalidInputException if the cluster file has no such service, or {@code credentials}
+   *     could add metadata, which no key would have
    */
-  public ManagedChannelBuilder<?> wrapChannel(String service, ManagedChannelBuilder<?> builder) {
-    return new CachingChannelBuilder(this, getService(service).name(), builder);
+  public ManagedChannelBuilder<?> newChannelBuilder(
+      String service, String target, ChannelCredentials credentials) {
+    if (!(credentials instanceof InsecureChannelCredentials
+        || credentials instanceof TlsChannelCredentials)) {
+      throw new InvalidInputException(
+          "credentials: expected InsecureChannelCredentials or TlsChannelCredentials, not %s; set call credentials on the stub"
+              .formatted(credentials.getClass().getSimpleName()));
+    }
+    return new CachingChannelBuilder(
+        this, getService(service).name(), Grpc.newChannelBuilder(target, credentials));
   }
 
   /**

@@ -12,6 +12,8 @@ import dev.pulsecache.grpc.ProtobufCodec;
 import dev.pulsecache.store.StoreCluster;
 import io.grpc.CallCredentials;
 import io.grpc.Channel;
+import io.grpc.ChoiceChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
@@ -166,12 +168,20 @@ class JavaCachingTest {
         .isInstanceOf(IllegalArgumentException.class);
   }
 
+  @Test
+  void refusesChannelCredentialsThatMayAddMetadata() {
+    var credentials = ChoiceChannelCredentials.create(InsecureChannelCredentials.create());
+
+    assertThatThrownBy(
+            () -> cluster.frontPulse.newChannelBuilder("catalog", "localhost:1", credentials))
+        .hasMessageContaining("not ChoiceChannelCredentials");
+  }
+
   private static CatalogGrpc.CatalogBlockingStub connectAsUser(String user) {
     return CatalogGrpc.newBlockingStub(
         cluster.buildChannel(
             cluster
-                .frontPulse
-                .wrapChannel("catalog", TestCluster.createChannelBuilder(cluster.catalogAddress))
+                .createFrontChannelBuilder("catalog")
                 .intercept(
                     MetadataUtils.newAttachHeadersInterceptor(
                         Exchange.createMetadata("user", user)))));

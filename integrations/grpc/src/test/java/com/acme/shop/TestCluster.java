@@ -13,6 +13,8 @@ import dev.pulsecache.sidecar.Sidecar;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.transport.EpollLoop;
 import io.grpc.Channel;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Server;
@@ -78,7 +80,7 @@ final class TestCluster implements AutoCloseable {
 
     catalogPulse = addResource(PulseGrpc.start(TestCluster.class, clusterFile, "catalog-0"));
     catalog = new ScriptedCatalog(catalogPulse, plainChannel, plainChannel);
-    startServer(catalogPulse.wrapServer(createServerBuilder(catalogAddress)), catalog);
+    startServer(createServerBuilder(catalogPulse, catalogAddress), catalog);
     plain = new ScriptedCatalog(catalogPulse, plainChannel, plainChannel);
     startServer(createServerBuilder(plainAddress), plain);
 
@@ -92,7 +94,7 @@ final class TestCluster implements AutoCloseable {
 
     frontPulse = addResource(PulseGrpc.start(TestCluster.class, clusterFile, "front-0"));
     front = new ScriptedCatalog(frontPulse, connectFromFront(frontCallee), plainChannel);
-    startServer(frontPulse.wrapServer(createServerBuilder(frontAddress)), front);
+    startServer(createServerBuilder(frontPulse, frontAddress), front);
   }
 
   private ClusterFile createClusterFile(List<ProcessConfig> replicas) throws IOException {
@@ -105,6 +107,7 @@ final class TestCluster implements AutoCloseable {
     return ClusterFile.parse(
             """
             request_timeout: 60s
+            lease: {duration: 4s} # A stall of the test machine must not suspend results.
             audit_sample_rate: 0
             services:
               front: {}
@@ -145,6 +148,10 @@ final class TestCluster implements AutoCloseable {
     return NettyServerBuilder.forAddress(address.toSocketAddress());
   }
 
+  private static ServerBuilder<?> createServerBuilder(PulseGrpc pulse, Address address) {
+    return pulse.newServerBuilder(address.toSocketAddress(), InsecureServerCredentials.create());
+  }
+
   private Server startServer(ServerBuilder<?> builder, ScriptedCatalog service) throws IOException {
     Server server =
         builder
@@ -167,8 +174,13 @@ final class TestCluster implements AutoCloseable {
   }
 
   Channel connectFromFront(String service) {
+    return buildChannel(createFrontChannelBuilder(service));
+  }
+
+  ManagedChannelBuilder<?> createFrontChannelBuilder(String service) {
     Address address = service.equals("catalog") ? catalogAddress : sidecarAddress;
-    return buildChannel(frontPulse.wrapChannel(service, createChannelBuilder(address)));
+    return frontPulse.newChannelBuilder(
+        service, address.toString(), InsecureChannelCredentials.create());
   }
 
   Channel connectThroughSidecar(String service) {
