@@ -71,7 +71,7 @@ public final class EndpointQueue {
       isRegistered = true;
       limiter.queues.add(this);
     }
-    if (backlog.tryAddRequest(timeoutNs)) {
+    if (requests.size() < Limiter.MAX_WAITING_COUNT && backlog.tryAddRequest(timeoutNs)) {
       limiter.addRequest(this, new WaitingRequest(request, arrivalNs, timeoutNs / 2));
     } else {
       pendingCount.decrementAndGet();

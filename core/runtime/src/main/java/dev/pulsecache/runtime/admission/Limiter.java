@@ -34,6 +34,11 @@ final class Limiter {
   /** A delay counts as evidence of overload for this long. */
   private static final long EVIDENCE_NS = 2_000_000_000L;
 
+  /** No process measures its wait for a core, so each report also explains unreported delays. */
+  private static final int DELAYS_PER_REPORT = 7;
+
+  private static final int MAX_EXPLAINED_COUNT = 256;
+
   final List<EndpointQueue> queues = new ArrayList<>();
   final ConcurrencyLimit limit;
   final DelayThreshold delayThreshold;
@@ -46,7 +51,7 @@ final class Limiter {
   private long lastReleaseNs;
   private long lastSlotDurationNs;
   private long evidenceEndNs = Long.MIN_VALUE;
-  private long lastReportNs = Long.MIN_VALUE;
+  private int explainedCount;
   private boolean isServing;
 
   Limiter(AdmissionController controller, Tolerance tolerance) {
@@ -77,13 +82,17 @@ final class Limiter {
     return nowNs < evidenceEndNs || isShedding();
   }
 
-  void recordReport(long nowNs) {
-    lastReportNs = nowNs;
+  void recordReport() {
+    explainedCount = Math.min(MAX_EXPLAINED_COUNT, explainedCount + DELAYS_PER_REPORT);
   }
 
-  /** Returns whether a slow request is taken as delayed although no process has reported it. */
-  boolean explainsUnreportedDelay(long nowNs) {
-    return isShedding() && nowNs < lastReportNs + 5 * ConcurrencyLimit.INTERVAL_NS;
+  /** Returns whether a late request counts as delayed although no process has reported it. */
+  boolean tryExplainUnreportedDelay() {
+    if (!isShedding() || explainedCount == 0) {
+      return false;
+    }
+    explainedCount--;
+    return true;
   }
 
   /** Returns how many requests may wait for an endpoint that started {@code intervalStartCount}. */

@@ -64,8 +64,9 @@ public final class Permit {
     checkDelay(nowNs);
     if (hasSlot
         && !isStalled
-        && limiter.explainsUnreportedDelay(nowNs)
-        && limiter.delayThreshold.isExceeded(nowNs - startNs - queue.getMinLatencyNs())) {
+        && !isDelayed
+        && limiter.delayThreshold.isExceeded(nowNs - startNs - queue.getMinLatencyNs())
+        && limiter.tryExplainUnreportedDelay()) {
       recordDelay();
     }
     releaseSlot(nowNs, true);
@@ -93,7 +94,7 @@ public final class Permit {
       // An overloaded process also answers pings late, so its own report counts despite a stall.
       boolean isExplained = delaySourceId == CongestionSource.QUEUE ? hasAwaitedLease : isStalled;
       if (!isExplained && !isDelayed && controller.slowHostVote.checkRelevance(delaySourceId)) {
-        queue.limiter.recordReport(nowNs);
+        queue.limiter.recordReport();
         recordDelay();
       }
       delaySourceId = null;
