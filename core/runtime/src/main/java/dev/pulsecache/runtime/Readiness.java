@@ -11,7 +11,6 @@ import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.health.GatewayReadiness;
 import dev.pulsecache.runtime.health.ReadSampler;
 import dev.pulsecache.runtime.routing.Membership;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,10 +116,12 @@ final class Readiness {
     meters.addCounter("warm.up.reads", () -> replayedReadCount + node.caller.getWarmUpReadCount());
     meters.addGauge("drained", () -> node.getCordon().getStage() == Cordon.Stage.SERVING ? 0 : 1);
     if (instance != null && instance.httpAddress() != null) {
-      for (GatewayReadiness.State state : GatewayReadiness.State.values()) {
-        String label = state.name().toLowerCase(Locale.ROOT);
-        meters.addGauge("gateway.state", () -> getState() == state ? 1 : 0, "state", label);
-      }
+      meters.addGauge("gateway.cut.off", () -> isCutOff() ? 1 : 0);
+      meters.addGauge("gateway.warming.up", () -> isInLoadBalancer() || isCutOff() ? 0 : 1);
     }
+  }
+
+  private boolean isCutOff() {
+    return getState() == GatewayReadiness.State.CUT_OFF;
   }
 }

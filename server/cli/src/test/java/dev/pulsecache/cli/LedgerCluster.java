@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.LongStream;
@@ -50,6 +51,16 @@ final class LedgerCluster implements AutoCloseable {
 
   /** Compiles the application against the release of the CLI, and starts the cluster and load. */
   void start(int shardCount) throws Exception {
+    start(
+        """
+        services: {gateway: {entry: true, instances: 2}, ledger: {instances: 2}}
+        store: {shards: %d}
+        """
+            .formatted(shardCount));
+  }
+
+  /** {@code topology} has the services and the store of the cluster file. */
+  void start(String topology) throws Exception {
     Path directory = cli.workingDirectory();
     buildApplication(directory);
     Files.writeString(
@@ -57,11 +68,9 @@ final class LedgerCluster implements AutoCloseable {
         """
         name: ledger
         application: {class: LedgerApplication, classpath: [ledger.jar]}
-        services: {gateway: {entry: true, instances: 2}, ledger: {instances: 2}}
-        store: {shards: %d}
         jvm_options: [-Xmx256m, '-XX:TieredStopAtLevel=1']
         """
-            .formatted(shardCount));
+            + topology);
     cli.getOutput("up", "--config", "cluster.yaml");
     processes.addAll(cli.getProcesses());
     for (JsonNode process : processes) {
@@ -120,6 +129,16 @@ final class LedgerCluster implements AutoCloseable {
       }
       assertThat(failures).as("failures until the restart of %s by %s", id, release).isEmpty();
     }
+  }
+
+  /** Returns the lock whose holder keeps the clients away from a gateway. */
+  Lock getRotationLock(String gatewayId) {
+    return gateways.stream()
+        .filter(gateway -> gateway.id.equals(gatewayId))
+        .findAny()
+        .orElseThrow()
+        .rotation
+        .writeLock();
   }
 
   /** Stops the load, and checks its responses and every row. */
