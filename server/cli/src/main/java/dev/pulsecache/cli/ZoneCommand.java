@@ -15,6 +15,7 @@ import dev.pulsecache.launcher.local.ShardMajority;
 import dev.pulsecache.runtime.Cordon.Stage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {ZoneCommand.DrainCommand.class, ZoneCommand.UndrainCommand.class})
 final class ZoneCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration SERVING_CHECK_TIMEOUT = Duration.ofSeconds(10);
 
   /** Gateways that get no request for this long have left their load balancer. */
   private static final Duration IDLE_DURATION = Duration.ofSeconds(2);
@@ -174,18 +177,15 @@ final class ZoneCommand {
     /** A process of another drained zone may be stopped at any time, so it does not count. */
     private void checkOtherZones(
         ClusterConfig config, AdminClient client, List<ProcessConfig> processes)
-        throws IOException {
-      Map<String, CompletableFuture<Boolean>> probes =
-          config.getProcesses().stream()
-              .collect(
-                  Collectors.toMap(ProcessConfig::id, process -> checkServing(client, process)));
+        throws IOException, InterruptedException {
       Set<String> drainedIds =
           processes.stream().map(ProcessConfig::id).collect(Collectors.toSet());
       Set<String> remainingIds =
-          probes.entrySet().stream()
-              .filter(probe -> probe.getValue().join() && !drainedIds.contains(probe.getKey()))
-              .map(Map.Entry::getKey)
-              .collect(Collectors.toSet());
+          collectServingIds(
+              client,
+              config.getProcesses().stream()
+                  .filter(process -> !drainedIds.contains(process.id()))
+                  .toList());
       ShardMajority.checkStop(
           config, drainedIds, id -> remainingIds.contains(id) || drainedIds.contains(id));
       for (ServiceConfig service : config.services().values()) {
@@ -195,6 +195,28 @@ final class ZoneCommand {
           throw new IOException(
               "Service %s has no ready instance outside zone %s".formatted(service.name(), zone));
         }
+      }
+    }
+
+    /** One probe is not enough, because an election makes all replicas of a shard unready. */
+    private Set<String> collectServingIds(AdminClient client, List<ProcessConfig> processes)
+        throws InterruptedException {
+      long deadlineNs = System.nanoTime() + SERVING_CHECK_TIMEOUT.toNanos();
+      Set<String> servingIds = new HashSet<>();
+      while (true) {
+        collectAnswers(
+                processes.stream().filter(process -> !servingIds.contains(process.id())).toList(),
+                process -> checkServing(client, process))
+            .forEach(
+                (id, isServing) -> {
+                  if (isServing) {
+                    servingIds.add(id);
+                  }
+                });
+        if (servingIds.size() == processes.size() || System.nanoTime() - deadlineNs >= 0) {
+          return servingIds;
+        }
+        Thread.sleep(POLL_INTERVAL);
       }
     }
 

@@ -126,7 +126,11 @@ class ScaleCommandTest {
     // A read makes three calls, and a write two. There is one write in 21 requests.
     assertThat(report.get("remote_calls_per_request").asDouble())
         .isCloseTo(3 - 1.0 / 21, withinPercentage(1));
-    assertThat(report.get("frames_per_request").asDouble())
+    JsonNode framesByType = report.at("/breakdown/frames_per_request_by_type");
+    // The gateways ping the replicas for their readiness.
+    double pingFrameCount =
+        framesByType.get("Ping").asDouble() + framesByType.get("Pong").asDouble();
+    assertThat(report.get("frames_per_request").asDouble() - pingFrameCount)
         .isCloseTo(2 * (3 - 1.0 / 21), withinPercentage(1));
     assertThat(report.get("lease_frames_per_request").asDouble()).isZero();
     assertThat(report.get("process_count").asInt()).isEqualTo(28 + 2 * 3);

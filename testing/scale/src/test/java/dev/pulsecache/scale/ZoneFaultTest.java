@@ -22,7 +22,6 @@ class ZoneFaultTest {
           mix:
             - {share: 0.9, call: gateway.get_page, variables: {page: any_page}, args: [page]}
             - {share: 0.1, call: gateway.add_unit, variables: {item: any_item}, args: [item]}
-      faults: [%s]
       """;
 
   @TempDir Path directory;
@@ -58,7 +57,8 @@ class ZoneFaultTest {
   }
 
   private JsonNode simulateFaults(String faults) throws IOException {
-    Path overlay = Files.writeString(directory.resolve("overlay.yaml"), OVERLAY.formatted(faults));
+    Path overlay =
+        Files.writeString(directory.resolve("overlay.yaml"), OVERLAY + "faults: [" + faults + "]");
     return ScaleCommandTest.runCommand(
             directory,
             Files.readString(Path.of("src/test/resources/catalog.yaml")),
