@@ -86,6 +86,8 @@ the check was stopped after 100 s. Neither the values nor the commit times of th
 | 90% of the puts logged | 0 | 3.8 s |
 | All logged | 0 | 3.5 s |
 
+On real processes, an overloaded run with a paused instance had 4,228 writes in doubt and 8,074 logged puts, and all its 9,170 replies were decided.
+
 The log only removes candidates and narrows intervals, so it accepts no reply that a complete search would have rejected. It finds more: a stale read of
 an in-doubt write that only a service saw complete, and the loss of such a write. A logged version must still be explained by a client's write. The first design
 rejected a log at the store because a crash loses its tail; here a lost log only returns the checker to guessing. Times are converted with the round trip of each fetch
