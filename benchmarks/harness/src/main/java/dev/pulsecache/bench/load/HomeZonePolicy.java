@@ -15,28 +15,26 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses gateways by the rules of examples/load-balancer/haproxy.cfg, which explains them. Only
- * the hash ring within a zone differs. Thread-safe. See journal/entry-tier.md.
+ * Chooses gateways by the rules of examples/load-balancer/haproxy.cfg, which explains them. The
+ * hash ring within a zone differs, and zones with unequal gateway counts get equal limits.
+ * Thread-safe. See journal/entry-tier.md.
  */
 final class HomeZonePolicy {
   /** The percentage of a tenant's users that goes to its second zone, and keeps that warm. */
-  private static final int STANDBY_PERCENT = Integer.getInteger("study.standby", 0);
+  private static final int STANDBY_PERCENT = 10;
 
   /** The groups into which a tenant's users fall. Each group has one gateway. */
-  private static final int USER_GROUP_COUNT = Integer.getInteger("study.groups", 4);
+  private static final int USER_GROUP_COUNT = 4;
 
   // The most outstanding requests, against the mean. The slack absorbs chance at small counts.
-  private static final double MAX_ZONE_LOAD_RATIO =
-      Integer.getInteger("study.zoneRatio", 125) / 100.0;
+  private static final double MAX_ZONE_LOAD_RATIO = 1.25;
   private static final int ZONE_SLACK_REQUEST_COUNT = 8;
-  private static final double MAX_GATEWAY_LOAD_RATIO =
-      Integer.getInteger("study.gatewayRatio", 200) / 100.0;
+  private static final double MAX_GATEWAY_LOAD_RATIO = 2;
 
   /** After an outage of this length, a zone may be cold, and its users return gradually. */
   private static final long MIN_COLD_OUTAGE_NS = 3 * RunClock.SECOND_NS;
 
-  private static final long RAMP_DURATION_NS =
-      Integer.getInteger("study.ramp", 30) * RunClock.SECOND_NS;
+  private static final long RAMP_DURATION_NS = 30 * RunClock.SECOND_NS;
 
   private static final class Zone {
     final List<Address> readyGateways = new ArrayList<>();
@@ -141,9 +139,6 @@ final class HomeZonePolicy {
     for (int rank = 0; rank < zones.size(); rank++) {
       boolean isStandby = userPercentile >= 100 - STANDBY_PERCENT && rank < 2 && zones.size() > 1;
       Zone zone = getZone(tenantNumber, isStandby ? 1 - rank : rank);
-      if (Boolean.getBoolean("study.copy")) {
-        zone = zones.get((userPercentile + rank * (1 + userPercentile / 3 % 2)) % zones.size());
-      }
       List<Address> ready = zone.readyGateways;
       if (ready.isEmpty() || (ready.size() == 1 && ready.getFirst().equals(excluded))) {
         continue;

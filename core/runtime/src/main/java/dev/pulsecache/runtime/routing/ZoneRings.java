@@ -27,9 +27,6 @@ public final class ZoneRings {
 
   private static final int NO_ZONE = -1;
 
-  /** For comparison: "flat" ignores zones, and "home" gives each routing key one zone. */
-  private static final String STUDY_POLICY = System.getProperty("study.routing", "local");
-
   /** {@code instanceIndexes} maps the indexes of {@code ring} to those of the service. */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
   record Zone(long nameHash, KeyRing ring, int[] instanceIndexes) {}
@@ -49,10 +46,7 @@ public final class ZoneRings {
   public ZoneRings(
       List<String> instanceNames, List<@Nullable String> instanceZones, CallerLocation caller) {
     int instanceCount = instanceNames.size();
-    boolean hasZones =
-        !STUDY_POLICY.equals("flat")
-            && caller.zone() != null
-            && instanceZones.stream().allMatch(Objects::nonNull);
+    boolean hasZones = caller.zone() != null && instanceZones.stream().allMatch(Objects::nonNull);
     Map<String, List<Integer>> indexesByZone = new LinkedHashMap<>();
     for (int index = 0; index < instanceCount; index++) {
       String zone = hasZones ? Objects.requireNonNull(instanceZones.get(index)) : "";
@@ -91,18 +85,11 @@ public final class ZoneRings {
 
   /** Returns the first element of {@link #sortZones}, which must have one. */
   int findFirstZone(long routingHash) {
-    return !STUDY_POLICY.equals("home") && isLocal(routingHash)
-        ? localZoneIndex
-        : sortZones(routingHash)[0];
+    return isLocal(routingHash) ? localZoneIndex : sortZones(routingHash)[0];
   }
 
   /** Returns the indexes of all zones, the best for {@code routingHash} first. */
   int[] sortZones(long routingHash) {
-    if (STUDY_POLICY.equals("home") && zones.size() == 3) {
-      int home = Math.floorMod(routingHash, 3);
-      int parity = Math.floorMod(routingHash / 3, 2);
-      return new int[] {home, (home + 1 + parity) % 3, (home + 2 - parity) % 3};
-    }
     double localRank = isLocal(routingHash) ? -1 : Double.POSITIVE_INFINITY;
     return IntStream.range(0, zones.size())
         .boxed()
