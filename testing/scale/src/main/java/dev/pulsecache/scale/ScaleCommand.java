@@ -14,7 +14,6 @@ import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
-import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.Zones;
 import dev.pulsecache.inmemory.CostModel;
 import dev.pulsecache.inmemory.HostCapacity;
@@ -283,8 +282,9 @@ public final class ScaleCommand implements Callable<Integer> {
     Workload workload = scaled.getWorkload();
     int processCount =
         countInstances(workload)
-            + counts.getConfig().store().shardCount() * ShardConfig.REPLICA_COUNT;
+            + counts.getConfig().store().shardCount() * counts.getConfig().store().replicaCount();
     Zones clusterZones = counts.getConfig().zones();
+    Balancing policy = Balancing.resolveOption(balancing, clusterZones);
     List<HostCapacity> capacities =
         hosts.createCapacities(processCount, clusterZones.getCount(), seed);
     System.out.printf(
@@ -303,14 +303,11 @@ public final class ScaleCommand implements Callable<Integer> {
               codec,
               counts,
               LoadEstimate.sampleWorkload(
-                  readWorkload(1.0, clusterZones).file(),
-                  counts.getConfig().store().shardCount(),
-                  !isCacheOff),
+                  readWorkload(1.0, clusterZones).file(), counts.getConfig(), policy, !isCacheOff),
               capacities,
               addedRoundTrip);
       return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
-          .runWorkload(
-              seed, Balancing.resolveOption(balancing, clusterZones), Duration.ofSeconds(idleS));
+          .runWorkload(seed, policy, Duration.ofSeconds(idleS));
     }
   }
 

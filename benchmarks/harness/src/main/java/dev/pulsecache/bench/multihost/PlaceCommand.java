@@ -114,7 +114,8 @@ final class PlaceCommand implements Callable<Integer> {
             firstPort + 1,
             LoadEstimate.sampleWorkload(
                 deployment.workloadFile(),
-                counts.getConfig().store().shardCount(),
+                counts.getConfig(),
+                trafficOptions.getBalancing(deployment),
                 deployment.mode() != BenchmarkMode.OFF),
             zonedHosts.getZonesByHost());
     Address coordinator = placement.allocateAddress(coordinatorHost);

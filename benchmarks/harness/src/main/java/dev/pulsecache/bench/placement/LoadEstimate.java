@@ -2,6 +2,8 @@ package dev.pulsecache.bench.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bench.load.Balancing;
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.StreamSpec;
 import dev.pulsecache.workload.Workload;
@@ -64,13 +66,14 @@ public final class LoadEstimate {
    * gives the totals by service. The other has all keys, and divides those totals among the
    * instances.
    */
-  public static LoadEstimate sampleWorkload(WorkloadFile file, int shardCount, boolean isCaching) {
+  public static LoadEstimate sampleWorkload(
+      WorkloadFile file, ClusterConfig config, Balancing balancing, boolean isCaching) {
     Workload workload = file.workload();
     double totalRate = workload.streams().stream().mapToDouble(StreamSpec::getPeakRate).sum();
     if (totalRate == 0) {
       return new LoadEstimate(Map.of());
     }
-    var coldSample = new TrafficSample(workload, workload.streams(), shardCount, isCaching);
+    var coldSample = new TrafficSample(workload, workload.streams(), config, balancing, isCaching);
     Map<Flow, Double> rates =
         coldSample.runArrivals(
             (long) Math.clamp(workload.countArrivals() / 2, 1, MAX_ARRIVAL_COUNT));
@@ -79,7 +82,7 @@ public final class LoadEstimate {
     editor.mergeKeys(2 * arrivalCount / workload.countArrivals());
     Workload merged =
         editor.createFile(new Overrides(workload.scale(), 1, 1, null, null)).workload();
-    var warmSample = new TrafficSample(workload, merged.streams(), shardCount, isCaching);
+    var warmSample = new TrafficSample(workload, merged.streams(), config, balancing, isCaching);
     warmSample.runArrivals(arrivalCount);
     var warmTotals = sumByRoles(warmSample.runArrivals(arrivalCount));
     var coldTotals = sumByRoles(rates);

@@ -40,7 +40,10 @@ public final class Placement {
    */
   private static final double IDLE_LOAD_SHARE = 0.25;
 
-  /** The share of its leader's further load for which a follower's host keeps capacity. */
+  /**
+   * Without zones, the share of its leader's further load for which a follower's host keeps
+   * capacity. With zones it keeps all of it, because a zone's loss moves many leaders at once.
+   */
   private static final double FAILOVER_RESERVE_SHARE = 0.5;
 
   /** A link with less of either end's load does not attract that end. This bounds the time. */
@@ -267,7 +270,8 @@ public final class Placement {
                 : selectHostInZone(mayShareHost ? hosts : freeHosts, replica, id);
         freeHosts.remove(host);
         replica.load +=
-            FAILOVER_RESERVE_SHARE * (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load);
+            (replica.zone == null ? FAILOVER_RESERVE_SHARE : 1)
+                * (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load);
         getHost(host).addMember(replica);
         processes.add(
             new ReplicaConfig(

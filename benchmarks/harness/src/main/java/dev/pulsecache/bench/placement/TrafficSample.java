@@ -2,10 +2,17 @@ package dev.pulsecache.bench.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bench.load.Balancing;
+import dev.pulsecache.bench.load.GatewaySelector;
+import dev.pulsecache.bench.load.GatewayStatus;
 import dev.pulsecache.bench.service.WorkloadSchema;
-import dev.pulsecache.config.ShardConfig;
-import dev.pulsecache.runtime.routing.KeyRing;
+import dev.pulsecache.checker.history.Invocation;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.Zones;
+import dev.pulsecache.runtime.routing.CallerLocation;
 import dev.pulsecache.runtime.routing.RoutingHash;
+import dev.pulsecache.runtime.routing.ZoneRings;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.SequentialExecutor;
 import dev.pulsecache.workload.Step;
@@ -26,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs requests through the runtime's routing and through ideal caches: a call is saved if its
@@ -46,14 +54,21 @@ final class TrafficSample extends SequentialExecutor {
   /** A call or row, as one process has cached it. */
   private record CacheKey(ProcessId holder, String name, ListValue arguments) {}
 
+  /** A service, as the callers in one zone see it. */
+  private record RingKey(String service, @Nullable String callerZone) {}
+
   private record Charge(Flow flow, double amount) {}
 
   private final WorkloadSchema schema;
-  private final Map<String, KeyRing> ringsByService = new HashMap<>();
+  private final Map<RingKey, ZoneRings> rings = new HashMap<>();
+  private final Map<String, Integer> instanceCounts = new HashMap<>();
+  private final GatewaySelector selector;
+  private final Zones zones;
   private final WeightedChoice<StreamSpec> streams;
-  private final int gatewayCount;
+  private final int replicaCount;
   private final int shardCount;
   private final boolean isCaching;
+  private final boolean isHomeZoneBalancer;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<CacheKey, Value> values = new HashMap<>();
 
@@ -70,21 +85,32 @@ final class TrafficSample extends SequentialExecutor {
   private long sequence;
 
   /** {@code streams} are those of {@code workload}, or of a copy with fewer keys. */
-  TrafficSample(Workload workload, List<StreamSpec> streams, int shardCount, boolean isCaching) {
+  TrafficSample(
+      Workload workload,
+      List<StreamSpec> streams,
+      ClusterConfig config,
+      Balancing balancing,
+      boolean isCaching) {
     this.schema = new WorkloadSchema(workload);
     this.streams =
         new WeightedChoice<>(
             streams, workload.streams().stream().map(StreamSpec::getPeakRate).toList());
-    this.gatewayCount = workload.getEntryService().instanceCount();
-    this.shardCount = shardCount;
+    this.zones = config.zones();
+    this.shardCount = config.store().shardCount();
+    this.replicaCount = config.store().replicaCount();
     this.isCaching = isCaching;
-    for (Workload.Service service : workload.services()) {
-      List<String> ids =
-          IntStream.range(0, service.instanceCount())
-              .mapToObj(index -> new ProcessId(service.name(), index).toString())
-              .toList();
-      ringsByService.put(service.name(), new KeyRing(ids));
-    }
+    this.isHomeZoneBalancer = balancing == Balancing.HOME_ZONE;
+    workload
+        .services()
+        .forEach(service -> instanceCounts.put(service.name(), service.instanceCount()));
+    // The port of a gateway's address is its index plus 1.
+    selector = new GatewaySelector(balancing, () -> 0);
+    selector.setGateways(
+        IntStream.range(0, workload.getEntryService().instanceCount())
+            .mapToObj(
+                index ->
+                    new GatewayStatus(Address.ofLoopback(index + 1), zones.selectZone(index), true))
+            .toList());
   }
 
   long getArrivalCount() {
@@ -124,7 +150,7 @@ final class TrafficSample extends SequentialExecutor {
     var callee =
         new ProcessId(
             endpoint.service(),
-            isClient ? (int) (sequence % gatewayCount) : findOwner(endpoint, arguments));
+            isClient ? selectGateway(endpoint, arguments) : findOwner(endpoint, arguments));
     int chargeCount = charges.size();
     long initialRowCount = rowCount;
     current = callee;
@@ -145,9 +171,31 @@ final class TrafficSample extends SequentialExecutor {
     return result;
   }
 
+  /** Another policy's choice is random, or depends on addresses that are not yet known. */
+  private int selectGateway(EndpointSpec endpoint, ListValue arguments) {
+    if (!isHomeZoneBalancer) {
+      return (int) (sequence % requireNonNull(instanceCounts.get(endpoint.service())));
+    }
+    Address gateway = selector.acquireGateway(new Invocation(endpoint, arguments), null, random);
+    selector.releaseGateway(gateway);
+    return gateway.port() - 1;
+  }
+
+  private ZoneRings createRings(RingKey key) {
+    int count = requireNonNull(instanceCounts.get(key.service));
+    return new ZoneRings(
+        IntStream.range(0, count)
+            .mapToObj(index -> new ProcessId(key.service, index).toString())
+            .toList(),
+        IntStream.range(0, count).<@Nullable String>mapToObj(zones::selectZone).toList(),
+        new CallerLocation(key.callerZone, Math.max(1, zones.getCount())));
+  }
+
   private int findOwner(EndpointSpec endpoint, ListValue arguments) {
     Object routingKey = schema.getEndpoint(endpoint).getRoutingKey(arguments);
-    return requireNonNull(ringsByService.get(endpoint.service()))
+    return rings
+        .computeIfAbsent(
+            new RingKey(endpoint.service(), zones.selectZone(current.index())), this::createRings)
         .findOwner(RoutingHash.hashRequest(routingKey, new byte[0], shardCount));
   }
 
@@ -170,7 +218,7 @@ final class TrafficSample extends SequentialExecutor {
         new CacheKey(leader, put.table().name(), key),
         put.value().evaluate(new Bindings(slots, this::drawRandom)));
     chargeCall(current, leader, 1);
-    for (int index = 1; index < ShardConfig.MIN_REPLICA_COUNT; index++) {
+    for (int index = 1; index < replicaCount; index++) {
       chargeCall(leader, ProcessId.ofReplica(leader.index(), index), 1);
     }
     return oldValue;

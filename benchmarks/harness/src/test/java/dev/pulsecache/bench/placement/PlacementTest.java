@@ -3,6 +3,7 @@ package dev.pulsecache.bench.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.workload.Overrides;
@@ -99,12 +100,43 @@ class PlacementTest {
         streams: [{name: reads, arrival: even, rate: [[0, 100], [10, 100]], mix: [{call: web.get_page}]}]
         """;
 
-    var estimate = LoadEstimate.sampleWorkload(WorkloadFile.parse(text, Overrides.NONE), 1, true);
+    var estimate =
+        LoadEstimate.sampleWorkload(
+            WorkloadFile.parse(text, Overrides.NONE),
+            ClusterFile.parse("{}").getConfig(),
+            Balancing.RANDOM,
+            true);
 
     // Half of 100 calls a second, at 1 ms and 100 lookups each.
     assertThat(estimate.getProcessLoad(new ProcessId("wide", 0))).isBetween(0.08, 0.12);
     assertThat(estimate.getProcessLoad(new ProcessId("narrow", 0))).isZero();
     assertThat(estimate.getProcessLoad(ProcessId.CLIENT)).isFinite();
+  }
+
+  @Test
+  void expectsCallsOnlyWithinAZone() {
+    String text =
+        """
+        name: test
+        duration_s: 10
+        services: {web: {instances: 6, entry: true}, view: {instances: 9}}
+        endpoints:
+          view.get_page: {kind: read, args: [shop], returns: "random()"}
+          web.get_page: {kind: read, args: [user], steps: [{call: view.get_page, args: ["user % 90"]}]}
+        streams: [{name: reads, arrival: even, rate: [[0, 1000], [10, 1000]], mix: [{call: web.get_page, args: [seq]}]}]
+        """;
+
+    var estimate =
+        LoadEstimate.sampleWorkload(
+            WorkloadFile.parse(text, Overrides.NONE),
+            ClusterFile.parse("zones: 3").getConfig(),
+            Balancing.HOME_ZONE,
+            true);
+
+    assertThat(estimate.linkLoads.keySet())
+        .filteredOn(link -> link.caller().isInstance())
+        .hasSize(6 * 3)
+        .allMatch(link -> link.caller().index() % 3 == link.callee().index() % 3);
   }
 
   @Test
