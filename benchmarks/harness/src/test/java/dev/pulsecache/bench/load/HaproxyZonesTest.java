@@ -137,7 +137,7 @@ class HaproxyZonesTest {
     setUnreadyZone(1);
     await()
         .during(Duration.ofSeconds(4))
-        .atMost(Duration.ofSeconds(120))
+        .atMost(Duration.ofMinutes(2))
         .until(() -> sendRead(earlyUser) == 2);
 
     setUnreadyZone(NO_ZONE);
@@ -189,7 +189,7 @@ class HaproxyZonesTest {
     await()
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(20))
-        .atMost(Duration.ofSeconds(120))
+        .atMost(Duration.ofMinutes(2))
         .ignoreExceptionsInstanceOf(IOException.class)
         .untilAsserted(assertion);
   }
