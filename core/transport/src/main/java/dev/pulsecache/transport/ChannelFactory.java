@@ -192,7 +192,7 @@ public final class ChannelFactory implements TransportFactory {
     return bind(
         loop,
         EpollServerSocketChannel.class,
-        resolveAddress(address),
+        resolveListenAddress(address),
         new Acceptor(maxConnectionCount, /* acceptsPeers= */ false, initializer, refusalListener));
   }
 
@@ -202,7 +202,8 @@ public final class ChannelFactory implements TransportFactory {
       throws IOException {
     var acceptor =
         new Acceptor(maxConnectionCount, /* acceptsPeers= */ true, initializer, () -> {});
-    Channel server = bind(loop, EpollServerSocketChannel.class, resolveAddress(address), acceptor);
+    Channel server =
+        bind(loop, EpollServerSocketChannel.class, resolveListenAddress(address), acceptor);
     SocketAddress localAddress =
         LocalSockets.findAddress((InetSocketAddress) server.localAddress());
     if (localAddress != null) {
@@ -344,6 +345,19 @@ public final class ChannelFactory implements TransportFactory {
                 initializer.accept(channel);
               }
             });
+  }
+
+  private InetSocketAddress resolveListenAddress(InetSocketAddress address) throws IOException {
+    String host = address.getHostString();
+    if (!address.isUnresolved() || NetUtil.createByteArrayFromIpAddressString(host) != null) {
+      return resolveAddress(address);
+    }
+    InetAddress localAddress =
+        ListenHostResolver.awaitLocalAddress(
+            host, SystemResolver::resolveHost, ListenHostResolver.TIMEOUT);
+    return resolveAddress(
+        new InetSocketAddress(
+            InetAddress.getByAddress(host, localAddress.getAddress()), address.getPort()));
   }
 
   private InetSocketAddress resolveAddress(InetSocketAddress address) throws IOException {
