@@ -125,6 +125,25 @@ class RoutingTest {
   }
 
   @Test
+  void emptyDnsAnswersKeepAHealthyInstanceUntilAnotherIsPublished() {
+    cluster.useDns("leaf");
+    cluster.start("front-0", "leaf-0");
+    readNewKeys(1);
+
+    cluster.unpublishedIds.add("leaf-0");
+    cluster.lookupCount.set(0);
+    waitUntil(() -> cluster.lookupCount.get() > 6);
+
+    readNewKeys(1);
+    cluster.start("leaf-1");
+    waitUntil(
+        () ->
+            cluster.call(FRONT, 1) == 1
+                && cluster.call(FRONT, 2) == 2
+                && cluster.getRunCount("leaf-1", LEAF) == 2);
+  }
+
+  @Test
   void discoversInstanceFromDns() {
     cluster.useDns("leaf");
     verifyNewInstanceGetsCalls();

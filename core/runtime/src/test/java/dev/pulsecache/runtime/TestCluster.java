@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ final class TestCluster implements AutoCloseable {
   private final Map<String, Instance> instances = new ConcurrentHashMap<>();
   private final Map<String, Object> fields = new HashMap<>();
   final AtomicBoolean failsNextLookup = new AtomicBoolean();
+  final AtomicInteger lookupCount = new AtomicInteger();
+  final Set<String> unpublishedIds = ConcurrentHashMap.newKeySet();
   private final Set<String> dnsServices = new HashSet<>();
   private final Set<String> removedIds = ConcurrentHashMap.newKeySet();
   private final List<Application> applications = new ArrayList<>();
@@ -278,11 +281,13 @@ final class TestCluster implements AutoCloseable {
 
   /** Lists the running instances, as a headless service does. */
   private synchronized List<InetAddress> resolveName(String service) {
+    lookupCount.incrementAndGet();
     if (failsNextLookup.getAndSet(false)) {
       throw new OutOfMemoryError("injected");
     }
     return instances.keySet().stream()
         .filter(id -> getService(id).equals(service) && !removedIds.contains(id))
+        .filter(id -> !unpublishedIds.contains(id))
         .map(id -> InetAddress.ofLiteral(hostsById.get(id)))
         .toList();
   }

@@ -164,7 +164,9 @@ public final class Membership implements AutoCloseable {
           }
           loop.execute(
               () -> {
-                if (isConfirmed && dns.equals(findDnsConfig(service))) {
+                if (isConfirmed
+                    && dns.equals(findDnsConfig(service))
+                    && !(peers.isEmpty() && hasHealthyMember())) {
                   router.setPeers(peers, config.routingSubsetSize(), getLocation());
                 }
               });
@@ -178,6 +180,12 @@ public final class Membership implements AutoCloseable {
       } finally {
         loop.execute(router::finishLookup);
       }
+    }
+
+    /** Such an instance disproves an answer without addresses. Event loop only. */
+    private boolean hasHealthyMember() {
+      List<Peer> members = router.findMembers();
+      return members != null && members.stream().anyMatch(Peer::checkHealth);
     }
   }
 
