@@ -58,7 +58,20 @@ stops its hits after 0.8 s instead of 3.6 s: `brownout-at-peak.yaml` at scale 0.
 ### With zone-aware routing, the new admission control and witnesses
 
 The simulated `brownout-at-peak.yaml` (up to second 285), `slow-leader`, `paused-hosts`, `network-stall` and `lost-majority` met their error objectives, which score the recovery. The faults themselves were not all cheaper than in the
-table above, and the causes were not separated: the slow leader lost 6.2 checkout-seconds with 3 failed requests, and the network stall failed 548 requests. `surge`, `cold-caches`, `fault-mix` and `pullwick-faults.yaml` were not run.
+table above, and the causes were not separated: the slow leader lost 6.2 checkout-seconds with 3 failed requests, and the network stall failed 548 requests. `surge` and `cold-caches` also met theirs. `pullwick-faults.yaml` was not measured.
+
+**`fault-mix` misses its objective with the short lease.** It ran at the small scale above, not at its own scale of 0.1. The two columns have the same code.
+
+| | `lease.duration: 4s` | Default |
+|---|--:|--:|
+| Failed requests, with a limit of 1% | 0.02% | **2.2%** |
+| Lost checkout-seconds: a leader crashes | 0.13 | **3.18** |
+| A host pauses | 1.44 | 0.12 |
+| A leader's host is slow | 6.54 | 1.60 |
+| A shard has no majority for 4 s | 3.10 | 4.08 |
+
+Nearly all failures are refusals during the lost majority, which a 4 s lease almost outlasts. After the leader's crash, results were suspended twice and read p50 stayed above 150 ms for at least 6 s, on hosts with a low packet limit.
+So the short lease helps when holders fail, and hurts when a busy store does. A lease that a leader lengthens while its own quorum or loop is slow might have both; it must first log the longer wait for its successor.
 
 **What the wait for a shard (R23) gains by itself.** Only its limit differs. The pause has scale 0.005 and 12 hosts, and the crash scale 0.01; both end 6 s after the fault, so their checkout counts are small.
 
