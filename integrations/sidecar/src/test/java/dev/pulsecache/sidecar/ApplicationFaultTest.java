@@ -76,6 +76,7 @@ class ApplicationFaultTest extends SidecarTestBase {
                 store, Map.of("application_port", socket.getLocalPort()), 0, instances);
         var healthy = new TestSidecar(store, Map.of(), 1, instances)) {
       addCountingRoute(healthy, "healthy");
+      paused.waitForReadiness(true); // A gateway is also unready while it starts.
       var firstRead = new FutureTask<>(() -> paused.sendInbound("GET /unlisted"));
       Thread.startVirtualThread(firstRead);
       paused.waitForReadiness(false);
