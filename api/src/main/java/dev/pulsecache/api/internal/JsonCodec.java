@@ -61,7 +61,8 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
-  private final @Nullable FlatRecordEncoder flatEncoder;
+  private final @Nullable CompiledJson compiled;
+  private final @Nullable CompiledParameters compiledParameters;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
@@ -75,7 +76,11 @@ public final class JsonCodec<T> implements Codec<T> {
     writer = CanonicalJson.MAPPER.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
     plainFacts = PlainTypes.findFacts(getType());
-    flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
+    compiled = plainFacts == null ? null : CompiledJson.findCompiled(type);
+    compiledParameters =
+        compiled != null && type.isRecord()
+            ? new CompiledParameters(type.getRecordComponents())
+            : null;
     if (type.isRecord()) {
       Map<String, String> jsonNames = new HashMap<>();
       JacksonContexts.createDecodingContext()
@@ -211,9 +216,11 @@ public final class JsonCodec<T> implements Codec<T> {
   @Override
   public byte[] encode(T value) {
     if (plainFacts != null && value != null) {
-      // Jackson goes first, because it bounds the depth.
-      byte[] json = flatEncoder == null ? null : flatEncoder.tryEncode(value);
-      json = json == null ? writer.writeValueAsBytes(value) : json;
+      byte[] json = compiled == null ? null : compiled.tryEncode(value);
+      if (json != null) {
+        return json;
+      }
+      json = writer.writeValueAsBytes(value); // Jackson goes first, because it bounds the depth.
       if (plainFacts.type().isLossless(value)) {
         return json;
       }
@@ -291,7 +298,32 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
-    return readValue(reader, bytes);
+    ExactValue<T> decoded = tryDecodeCompiled(bytes);
+    return decoded == null ? readValue(reader, bytes) : decoded.value();
+  }
+
+  /** Returns the value of {@code bytes} if it is known to be exact, or else null. */
+  public static <T> @Nullable ExactValue<T> tryDecodeExactly(Codec<T> codec, byte[] bytes) {
+    return codec instanceof JsonCodec<T> json
+            && json.compiled != null
+            && json.compiled.isTransparent
+        ? json.tryDecodeCompiled(bytes)
+        : null;
+  }
+
+  @SuppressWarnings("unchecked") // It was compiled for T.
+  private @Nullable ExactValue<T> tryDecodeCompiled(byte[] bytes) {
+    return compiled == null ? null : (ExactValue<T>) compiled.tryDecode(bytes);
+  }
+
+  /**
+   * Returns whether {@code codec} is the JSON codec of the class of {@code value}, and that class
+   * is plain. All such codecs give a deeply immutable value the same bytes.
+   */
+  public static boolean isPlainCodecOf(Codec<?> codec, Object value) {
+    return codec instanceof JsonCodec<?> json
+        && json.plainFacts != null
+        && json.getType().hasRawClass(value.getClass());
   }
 
   @Override
@@ -334,6 +366,14 @@ public final class JsonCodec<T> implements Codec<T> {
   /** Maps parameters to record components. Any other type takes the parameter {@code value}. */
   @Override
   public T decodeParameters(Map<String, List<String>> parameters) {
+    byte[] json =
+        compiledParameters == null ? null : compiledParameters.tryFormatDocument(parameters);
+    ExactValue<T> decoded = json == null ? null : tryDecodeCompiled(json);
+    return decoded == null ? readParameters(parameters) : decoded.value();
+  }
+
+  /** Like {@link #decodeParameters}, with Jackson alone. */
+  T readParameters(Map<String, List<String>> parameters) {
     Class<?> type = reader.getValueType().getRawClass();
     Collection<String> names = type.isRecord() ? components.keySet() : List.of("value");
     for (String name : parameters.keySet()) {

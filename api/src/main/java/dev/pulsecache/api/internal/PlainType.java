@@ -80,10 +80,14 @@ sealed interface PlainType {
     /** See {@link RecordBytecode#isTransparent}. */
     final boolean isTransparent;
 
-    private final Constructor<?> constructor;
+    /** Whether Jackson writes the components in the order of their declaration. */
+    final boolean isEncodedInOrder;
 
-    RecordOf(Constructor<?> constructor) {
+    final Constructor<?> constructor;
+
+    RecordOf(Constructor<?> constructor, boolean isEncodedInOrder) {
       this.constructor = constructor;
+      this.isEncodedInOrder = isEncodedInOrder;
       this.isTransparent = RecordBytecode.isTransparent(constructor.getDeclaringClass());
     }
 
@@ -103,7 +107,7 @@ sealed interface PlainType {
     }
 
     /** Runs the application's accessors and constructor, as encoding and decoding would. */
-    private boolean isPreservedByCopy(Object value) {
+    boolean isPreservedByCopy(Object value) {
       try {
         var arguments = new Object[components.size()];
         for (int index = 0; index < arguments.length; index++) {
