@@ -7,6 +7,7 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -80,11 +81,11 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     this.deadlineNs = deadlineNs;
   }
 
-  static <R> R decode(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {
-    return switch (outcome.status()) {
-      case OK -> decoder.decode(outcome.body());
-      case NOT_FOUND -> decoder.decodeNotFound(outcome.body());
-      default -> throw Failures.toException(callee.name, outcome.status(), outcome.body());
+  static <R> R decode(String sourceName, Status status, byte[] body, ResponseDecoder<R> decoder) {
+    return switch (status) {
+      case OK -> decoder.decode(body);
+      case NOT_FOUND -> decoder.decodeNotFound(body);
+      default -> throw Failures.toException(sourceName, status, body);
     };
   }
 
@@ -97,13 +98,13 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     if (isCharged || decoder.isIntermediate()) {
       return decodeOutcome();
     }
-    byte[] body = requireNonNull(outcome).body();
+    Outcome received = requireNonNull(outcome);
     R value;
     if (kind == RequestKind.WRITE) {
       value = decodeOutcome();
-      scope.countValue(value, body.length);
+      scope.countValue(value, received.body().length);
     } else {
-      value = scope.decodeCharged(callee.name, body, this::decodeOutcome);
+      value = scope.decodeResponse(callee, received, decoder);
     }
     isCharged = true;
     return value;
@@ -111,7 +112,8 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
 
   @CanIgnoreReturnValue
   R decodeOutcome() {
-    return decode(callee, requireNonNull(outcome), decoder);
+    Outcome received = requireNonNull(outcome);
+    return decode(callee.name, received.status(), received.body(), decoder);
   }
 
   @Override

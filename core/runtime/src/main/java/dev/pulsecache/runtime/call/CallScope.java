@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.internal.ExactValue;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
@@ -12,6 +14,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.integration.ExternalOperation;
@@ -38,6 +41,7 @@ public final class CallScope {
 
   final CallWaiter waiter;
   final CallWindow window = new CallWindow();
+  private final ReceivedValues receivedValues = new ReceivedValues();
 
   /** Null for calls that belong to no handler, whose scope may never be closed. */
   private final ResponseBudget.@Nullable Account account;
@@ -185,7 +189,11 @@ public final class CallScope {
               this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
       caller.loop.execute(() -> caller.auditHit(call, entry));
     }
-    return shared != null ? new CompletedCall<>(shared) : new EncodedHit<>(callee, entry, decoder);
+    if (decoded == null || shared == null) {
+      return new EncodedHit<>(callee, entry, decoder);
+    }
+    receivedValues.addSharedValue(shared, entry.body(), decoded);
+    return new CompletedCall<>(shared);
   }
 
   private synchronized void recordHit(
@@ -231,26 +239,34 @@ public final class CallScope {
   }
 
   /**
-   * Returns the value that {@code decoder} makes of {@code body}, and counts it until {@link
+   * Returns the request that {@code decoder} makes of {@code body}, and counts it until {@link
    * #releaseMemory}. Throws {@link ServiceException} if it does not fit.
    */
-  public <R> R decodeCharged(String sourceName, byte[] body, Supplier<R> decoder) {
-    R value = decodeReserved(sourceName, body, decoder);
-    chargeValue(sourceName, value, body.length);
-    return value;
+  public <R> R decodeRequest(String sourceName, byte[] body, ResponseDecoder<R> decoder) {
+    MeasuredValue<R> request = decodeMeasured(sourceName, Status.OK, body, decoder);
+    chargeOrThrow(sourceName, request.heapBytes);
+    return request.value;
   }
 
-  /** Like {@link #decodeCharged}, for a value that is already decoded. */
-  public void chargeValue(String sourceName, @Nullable Object value, long encodedLength) {
-    if (account != null) {
-      chargeOrThrow(sourceName, ValueSize.measureBytes(value, encodedLength));
+  /** Like {@link #decodeRequest}, for the response to a read that missed. */
+  <R> R decodeResponse(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {
+    MeasuredValue<R> response =
+        decodeMeasured(callee.name, outcome.status(), outcome.body(), decoder);
+    chargeOrThrow(callee.name, response.heapBytes);
+    if (response.isExact) {
+      receivedValues.addExactValue(response.value, outcome.body());
     }
+    return response.value;
+  }
+
+  /** Returns what {@code codec.encode(value)} returns, if possible without encoding it. */
+  public <R> byte[] encodeOutput(Codec<R> codec, R value) {
+    return receivedValues.encodeValue(codec, value);
   }
 
   /**
-   * Like {@link #chargeValue}, for a scan or one of its pages. A handler that reads many has
-   * usually dropped the earlier ones, so together they count only up to a limit, or as much as the
-   * largest.
+   * Counts a scan or one of its pages. A handler that reads many has usually dropped the earlier
+   * ones, so together they count only up to a limit, or as much as the largest.
    */
   public void chargePage(String sourceName, Object page, long encodedLength) {
     if (account != null) {
@@ -271,17 +287,26 @@ public final class CallScope {
     }
   }
 
-  /** Keeps many threads from decoding at once what would not fit afterwards. */
-  private <R> R decodeReserved(String sourceName, byte[] body, Supplier<R> decoder) {
-    if (account == null) {
-      return decoder.get();
-    }
-    long reservedBytes = Math.min(ValueSize.estimateBytes(body), account.getMaxEstimateBytes());
+  /** The reservation keeps many threads from decoding at once what would not fit afterwards. */
+  private <R> MeasuredValue<R> decodeMeasured(
+      String sourceName, Status status, byte[] body, ResponseDecoder<R> decoder) {
+    long reservedBytes =
+        account == null
+            ? 0
+            : Math.min(ValueSize.estimateBytes(body), account.getMaxEstimateBytes());
     chargeOrThrow(sourceName, reservedBytes);
     try {
-      return decoder.get();
+      ExactValue<R> exact = status == Status.OK ? decoder.tryDecodeExactly(body) : null;
+      if (exact != null) {
+        return new MeasuredValue<>(exact.value(), exact.heapBytes(), /* isExact= */ true);
+      }
+      R value = Call.decode(sourceName, status, body, decoder);
+      long heapBytes = decoder.isIntermediate() ? 0 : ValueSize.measureBytes(value, body.length);
+      return new MeasuredValue<>(value, heapBytes, /* isExact= */ false);
     } finally {
-      account.addBytes(-reservedBytes);
+      if (account != null) {
+        account.addBytes(-reservedBytes);
+      }
     }
   }
 
@@ -292,7 +317,7 @@ public final class CallScope {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE, "a re-run cannot call " + callee.name);
     }
-    return () -> Call.decode(callee, answer, decoder);
+    return () -> Call.decode(callee.name, answer.status(), answer.body(), decoder);
   }
 
   /** Starts a read for which {@link #findHit} returned null. */
@@ -634,19 +659,23 @@ public final class CallScope {
 
     @Override
     public R join() {
-      R value = decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
+      byte[] body = hit.body();
+      MeasuredValue<R> decoded = decodeMeasured(callee.name, hit.status(), body, decoder);
+      R value = decoded.value;
       if (!isCharged && !decoder.isIntermediate()) {
-        int length = hit.body().length;
-        long byteCount = ValueSize.measureBytes(value, length);
-        chargeOrThrow(callee.name, Math.max(0, byteCount - length));
+        chargeOrThrow(callee.name, Math.max(0, decoded.heapBytes - body.length));
         isCharged = true;
-        if (decoder.isShareable(value)) {
-          hit.setAttachment(new DecodedValue(decoder, value, byteCount));
+        if (decoded.isExact || decoder.isShareable(value)) {
+          var shared = new DecodedValue(decoder, value, decoded.heapBytes, decoded.isExact);
+          hit.setAttachment(shared);
+          receivedValues.addSharedValue(value, body, shared);
         }
       }
       return value;
     }
   }
+
+  private record MeasuredValue<R>(R value, long heapBytes, boolean isExact) {}
 
   private record CompletedCall<R>(R value) implements CallFuture<R> {
     @Override

@@ -17,8 +17,12 @@ final class DecodedValue extends SoftReference<Object> {
   /** Racing runs may open one each, which only counts the value twice. */
   private volatile ResponseBudget.@Nullable Account account;
 
-  <R> DecodedValue(ResponseDecoder<R> decoder, R value, long byteCount) {
+  /** Whether the value is known to encode to the cached body; see {@link ReceivedValues}. */
+  volatile boolean isExact;
+
+  <R> DecodedValue(ResponseDecoder<R> decoder, R value, long byteCount, boolean isExact) {
     super(value);
+    this.isExact = isExact;
     this.decoder = decoder;
     this.byteCount = byteCount;
   }
