@@ -52,12 +52,13 @@ public final class JvmCommand {
 
   /**
    * By default, C2 omits the branches that have not run yet. A first invalidation or a fault then
-   * discards the compiled hot methods just when they are needed. These options prevent that, and
-   * cost about 5% of steady CPU time, because they also disable the intrinsic that allocates a
-   * lambda. See journal/hot-item-fan-out.md.
+   * discards the compiled hot methods just when they are needed. Without branch profiles, it
+   * compiles all of them. A trap limit of 0 would too, but it also disables intrinsics, which costs
+   * 7% of the CPU time. See journal/default-codec-goodput.md.
    */
   private static final List<String> NO_SPECULATION_OPTIONS =
-      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation");
+      List.of(
+          "-XX:+UnlockDiagnosticVMOptions", "-XX:-C1ProfileBranches", "-XX:-UseTypeSpeculation");
 
   private JvmCommand() {}
 
