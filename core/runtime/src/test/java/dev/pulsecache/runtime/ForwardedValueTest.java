@@ -38,7 +38,7 @@ class ForwardedValueTest {
 
   /** Returns the bodies of four runs that call the leaf. The first call misses. */
   private <R> List<byte[]> fetchBodies(Class<R> type, Record leafValue, UnaryOperator<R> handler) {
-    cluster.setField("lease", Map.of("duration", "20s"));
+    cluster.setField("lease", Map.of("duration", "4s"));
     addLeaf(leafValue.getClass(), leafValue);
     var leaf = ReadEndpoint.of("leaf.get_page", Integer.class, type);
     var front = ReadEndpoint.of("front.get_page", Integer.class, type);
