@@ -19,6 +19,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [What the correctness fixes cost](correctness-cost.md)
 - [The Spring starter accepts a closed set](spring-closed-set.md)
 - [What the closed set removed and cost](closed-set-result.md)
+- [What permitted libraries can reach](library-reach.md)
 
 ## Protocol and cache
 
@@ -37,6 +38,8 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [A manager that has thrown](fail-stop.md)
 - [Identity in the cache key](identity.md)
 - [Live audit and shadow mode](audit-and-shadow-mode.md)
+- [Short leases](short-leases.md)
+- [Proving that a holder has exited](exit-witness.md)
 
 ## Routing and overload
 
@@ -51,6 +54,16 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [The brownout on 45 machines](brownout.md)
 - [Reproducing the collapse in the simulation](collapse-simulation.md)
 - [Measuring the loss of a zone](zones.md)
+- [Criticality, and overload that costs only the excess](criticality.md)
+
+## Zones and health
+
+- [Routing within zones](zone-routing.md)
+- [A load balancer with home zones](entry-tier.md)
+- [One rule for slow instances and zones](health-model.md)
+- [When a gateway leaves its load balancer](readiness.md)
+- [Taking back a cold process](harmless-return.md)
+- [Moving a zone's leaders](zone-failover.md)
 
 ## Store and replication
 
@@ -70,6 +83,9 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Paged reads](paged-reads.md)
 - [Backup and restore](backup.md)
 - [Resharding](resharding.md)
+- [Restarting a replica while others are down](restart-with-a-majority.md)
+- [Growing a shard from three replicas to five](adding-replicas.md)
+- [Commits at a round trip of 3 ms](pipelined-commits.md)
 
 ## Speed
 
@@ -87,7 +103,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Scaling to many machines](scaling.md)
 - [Placing processes on hosts](placement.md)
 
-## PostgreSQL, Spring and the sidecar
+## PostgreSQL, Spring, gRPC and the sidecar
 
 - [PostgreSQL as the source of truth](postgresql.md)
 - [One cluster per database, and what happens when it is down](postgresql-outage.md)
@@ -99,6 +115,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [What the Spring starter costs](spring-cost.md)
 - [Sidecar](sidecar.md)
 - [What the sidecar may cache, and how it notices a restart](sidecar-freshness.md)
+- [gRPC](grpc.md)
 
 ## Operations and structure
 
@@ -109,6 +126,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Module and package boundaries](module-boundaries.md)
 - [Dashboard and hot keys](dashboard.md)
 - [Dashboard figures that are true](dashboard-figures.md)
+- [Ordinary container and proxy situations](containers.md)
 
 ## Verification and benchmarks
 
