@@ -61,8 +61,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
-  private final @Nullable CompiledJson compiled;
-  private final @Nullable CompiledParameters compiledParameters;
+  private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
@@ -76,11 +75,7 @@ public final class JsonCodec<T> implements Codec<T> {
     writer = CanonicalJson.MAPPER.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
     plainFacts = PlainTypes.findFacts(getType());
-    compiled = plainFacts == null ? null : CompiledJson.findCompiled(type);
-    compiledParameters =
-        compiled != null && type.isRecord()
-            ? new CompiledParameters(type.getRecordComponents())
-            : null;
+    flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
       Map<String, String> jsonNames = new HashMap<>();
       JacksonContexts.createDecodingContext()
@@ -216,11 +211,9 @@ public final class JsonCodec<T> implements Codec<T> {
   @Override
   public byte[] encode(T value) {
     if (plainFacts != null && value != null) {
-      byte[] json = compiled == null ? null : compiled.tryEncode(value);
-      if (json != null) {
-        return json;
-      }
-      json = writer.writeValueAsBytes(value); // Jackson goes first, because it bounds the depth.
+      // Jackson goes first, because it bounds the depth.
+      byte[] json = flatEncoder == null ? null : flatEncoder.tryEncode(value);
+      json = json == null ? writer.writeValueAsBytes(value) : json;
       if (plainFacts.type().isLossless(value)) {
         return json;
       }
@@ -296,26 +289,6 @@ public final class JsonCodec<T> implements Codec<T> {
     return reader.getValueType().getRawClass().getName();
   }
 
-  @Override
-  public T decode(byte[] bytes) {
-    ExactValue<T> decoded = tryDecodeCompiled(bytes);
-    return decoded == null ? readValue(reader, bytes) : decoded.value();
-  }
-
-  /** Returns the value of {@code bytes} if it is known to be exact, or else null. */
-  public static <T> @Nullable ExactValue<T> tryDecodeExactly(Codec<T> codec, byte[] bytes) {
-    return codec instanceof JsonCodec<T> json
-            && json.compiled != null
-            && json.compiled.isTransparent
-        ? json.tryDecodeCompiled(bytes)
-        : null;
-  }
-
-  @SuppressWarnings("unchecked") // It was compiled for T.
-  private @Nullable ExactValue<T> tryDecodeCompiled(byte[] bytes) {
-    return compiled == null ? null : (ExactValue<T>) compiled.tryDecode(bytes);
-  }
-
   /**
    * Returns whether {@code codec} is the JSON codec of the class of {@code value}, and that class
    * is plain. All such codecs give a deeply immutable value the same bytes.
@@ -324,6 +297,11 @@ public final class JsonCodec<T> implements Codec<T> {
     return codec instanceof JsonCodec<?> json
         && json.plainFacts != null
         && json.getType().hasRawClass(value.getClass());
+  }
+
+  @Override
+  public T decode(byte[] bytes) {
+    return readValue(reader, bytes);
   }
 
   @Override
@@ -366,14 +344,6 @@ public final class JsonCodec<T> implements Codec<T> {
   /** Maps parameters to record components. Any other type takes the parameter {@code value}. */
   @Override
   public T decodeParameters(Map<String, List<String>> parameters) {
-    byte[] json =
-        compiledParameters == null ? null : compiledParameters.tryFormatDocument(parameters);
-    ExactValue<T> decoded = json == null ? null : tryDecodeCompiled(json);
-    return decoded == null ? readParameters(parameters) : decoded.value();
-  }
-
-  /** Like {@link #decodeParameters}, with Jackson alone. */
-  T readParameters(Map<String, List<String>> parameters) {
     Class<?> type = reader.getValueType().getRawClass();
     Collection<String> names = type.isRecord() ? components.keySet() : List.of("value");
     for (String name : parameters.keySet()) {

@@ -80,14 +80,10 @@ sealed interface PlainType {
     /** See {@link RecordBytecode#isTransparent}. */
     final boolean isTransparent;
 
-    /** Whether Jackson writes the components in the order of their declaration. */
-    final boolean isEncodedInOrder;
+    private final Constructor<?> constructor;
 
-    final Constructor<?> constructor;
-
-    RecordOf(Constructor<?> constructor, boolean isEncodedInOrder) {
+    RecordOf(Constructor<?> constructor) {
       this.constructor = constructor;
-      this.isEncodedInOrder = isEncodedInOrder;
       this.isTransparent = RecordBytecode.isTransparent(constructor.getDeclaringClass());
     }
 
@@ -107,7 +103,7 @@ sealed interface PlainType {
     }
 
     /** Runs the application's accessors and constructor, as encoding and decoding would. */
-    boolean isPreservedByCopy(Object value) {
+    private boolean isPreservedByCopy(Object value) {
       try {
         var arguments = new Object[components.size()];
         for (int index = 0; index < arguments.length; index++) {

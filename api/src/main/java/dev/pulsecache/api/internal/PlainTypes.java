@@ -16,7 +16,6 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -97,7 +96,7 @@ final class PlainTypes {
       Constructor<?> constructor =
           type.getDeclaredConstructor(RecordBytecode.listComponentTypes(type));
       constructor.setAccessible(true);
-      var plain = new RecordOf(constructor, isEncodedInOrder(javaType));
+      var plain = new RecordOf(constructor);
       records.put(javaType, plain);
       for (RecordComponent component : type.getRecordComponents()) {
         Field field = type.getDeclaredField(component.getName());
@@ -116,18 +115,6 @@ final class PlainTypes {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(type + " lacks a member that every record has", e);
     }
-  }
-
-  private static boolean isEncodedInOrder(JavaType type) {
-    List<String> names = new ArrayList<>();
-    JacksonContexts.createEncodingContext()
-        .findValueSerializer(type)
-        .properties()
-        .forEachRemaining(property -> names.add(property.getName()));
-    return Arrays.stream(type.getRawClass().getRecordComponents())
-        .map(RecordComponent::getName)
-        .toList()
-        .equals(names);
   }
 
   /** Returns false if a getter adds or replaces a property, or an interface changes the mapping. */

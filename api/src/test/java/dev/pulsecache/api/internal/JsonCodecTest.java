@@ -218,7 +218,7 @@ class JsonCodecTest {
   void flatRecordEncodesAsJacksonDoes() {
     var mapper = CanonicalJson.MAPPER;
     Codec<Flat> codec = Codec.json(Flat.class);
-    assertThat(CompiledJson.findCompiled(Flat.class)).isNotNull();
+    assertThat(FlatRecordEncoder.tryCreate(Flat.class)).isNotNull();
 
     for (int code = -1; code < 300; code++) {
       var flat = new Flat(Long.MIN_VALUE >> code, code < 0 ? null : "a" + (char) code, code);

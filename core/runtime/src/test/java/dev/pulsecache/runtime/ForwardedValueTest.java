@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.api.ReadEndpoint;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -27,9 +26,6 @@ class ForwardedValueTest {
   }
 
   record LaterPage(int id, String text, String addedField) {}
-
-  /** Jackson decodes it, because of the set. */
-  record TaggedPage(Set<String> tags) {}
 
   private static final String TEXT = "x".repeat(1000);
   private static final String PAGE_JSON = "{\"id\":1,\"text\":\"" + TEXT + "\"}";
@@ -53,17 +49,10 @@ class ForwardedValueTest {
   }
 
   @Test
-  void unchangedValueSharesItsBytes() {
+  void unchangedValueSharesItsBytesFromTheFirstHit() {
     List<byte[]> bodies = fetchBodies(Page.class, new Page(1, TEXT), page -> page);
 
     assertThat(bodies.getFirst()).asString(UTF_8).isEqualTo(PAGE_JSON);
-    assertThat(bodies).allSatisfy(body -> assertThat(body).isSameAs(bodies.getFirst()));
-  }
-
-  @Test
-  void valueThatJacksonDecodedSharesItsBytesFromTheFirstHit() {
-    List<byte[]> bodies = fetchBodies(TaggedPage.class, new TaggedPage(Set.of(TEXT)), page -> page);
-
     assertThat(bodies.getLast()).isEqualTo(bodies.getFirst()).isSameAs(bodies.get(1));
   }
 

@@ -7,7 +7,6 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
-import dev.pulsecache.protocol.Status;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +80,11 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     this.deadlineNs = deadlineNs;
   }
 
-  static <R> R decode(String sourceName, Status status, byte[] body, ResponseDecoder<R> decoder) {
-    return switch (status) {
-      case OK -> decoder.decode(body);
-      case NOT_FOUND -> decoder.decodeNotFound(body);
-      default -> throw Failures.toException(sourceName, status, body);
+  static <R> R decode(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {
+    return switch (outcome.status()) {
+      case OK -> decoder.decode(outcome.body());
+      case NOT_FOUND -> decoder.decodeNotFound(outcome.body());
+      default -> throw Failures.toException(callee.name, outcome.status(), outcome.body());
     };
   }
 
@@ -98,13 +97,13 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     if (isCharged || decoder.isIntermediate()) {
       return decodeOutcome();
     }
-    Outcome received = requireNonNull(outcome);
+    byte[] body = requireNonNull(outcome).body();
     R value;
     if (kind == RequestKind.WRITE) {
       value = decodeOutcome();
-      scope.countValue(value, received.body().length);
+      scope.countValue(value, body.length);
     } else {
-      value = scope.decodeResponse(callee, received, decoder);
+      value = scope.decodeCharged(callee.name, body, this::decodeOutcome);
     }
     isCharged = true;
     return value;
@@ -112,8 +111,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
 
   @CanIgnoreReturnValue
   R decodeOutcome() {
-    Outcome received = requireNonNull(outcome);
-    return decode(callee.name, received.status(), received.body(), decoder);
+    return decode(callee, requireNonNull(outcome), decoder);
   }
 
   @Override

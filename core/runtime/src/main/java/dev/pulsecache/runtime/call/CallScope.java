@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.api.internal.ExactValue;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
@@ -14,7 +13,6 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
-import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.integration.ExternalOperation;
@@ -192,7 +190,7 @@ public final class CallScope {
     if (decoded == null || shared == null) {
       return new EncodedHit<>(callee, entry, decoder);
     }
-    receivedValues.addSharedValue(shared, entry.body(), decoded);
+    receivedValues.addValue(shared, entry.body(), decoded);
     return new CompletedCall<>(shared);
   }
 
@@ -239,24 +237,13 @@ public final class CallScope {
   }
 
   /**
-   * Returns the request that {@code decoder} makes of {@code body}, and counts it until {@link
+   * Returns the value that {@code decoder} makes of {@code body}, and counts it until {@link
    * #releaseMemory}. Throws {@link ServiceException} if it does not fit.
    */
-  public <R> R decodeRequest(String sourceName, byte[] body, ResponseDecoder<R> decoder) {
-    MeasuredValue<R> request = decodeMeasured(sourceName, Status.OK, body, decoder);
-    chargeOrThrow(sourceName, request.heapBytes);
-    return request.value;
-  }
-
-  /** Like {@link #decodeRequest}, for the response to a read that missed. */
-  <R> R decodeResponse(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {
-    MeasuredValue<R> response =
-        decodeMeasured(callee.name, outcome.status(), outcome.body(), decoder);
-    chargeOrThrow(callee.name, response.heapBytes);
-    if (response.isExact) {
-      receivedValues.addExactValue(response.value, outcome.body());
-    }
-    return response.value;
+  public <R> R decodeCharged(String sourceName, byte[] body, Supplier<R> decoder) {
+    R value = decodeReserved(sourceName, body, decoder);
+    chargeValue(sourceName, value, body.length);
+    return value;
   }
 
   /** Returns what {@code codec.encode(value)} returns, if possible without encoding it. */
@@ -264,9 +251,17 @@ public final class CallScope {
     return receivedValues.encodeValue(codec, value);
   }
 
+  /** Like {@link #decodeCharged}, for a value that is already decoded. */
+  public void chargeValue(String sourceName, @Nullable Object value, long encodedLength) {
+    if (account != null) {
+      chargeOrThrow(sourceName, ValueSize.measureBytes(value, encodedLength));
+    }
+  }
+
   /**
-   * Counts a scan or one of its pages. A handler that reads many has usually dropped the earlier
-   * ones, so together they count only up to a limit, or as much as the largest.
+   * Like {@link #chargeValue}, for a scan or one of its pages. A handler that reads many has
+   * usually dropped the earlier ones, so together they count only up to a limit, or as much as the
+   * largest.
    */
   public void chargePage(String sourceName, Object page, long encodedLength) {
     if (account != null) {
@@ -287,26 +282,17 @@ public final class CallScope {
     }
   }
 
-  /** The reservation keeps many threads from decoding at once what would not fit afterwards. */
-  private <R> MeasuredValue<R> decodeMeasured(
-      String sourceName, Status status, byte[] body, ResponseDecoder<R> decoder) {
-    long reservedBytes =
-        account == null
-            ? 0
-            : Math.min(ValueSize.estimateBytes(body), account.getMaxEstimateBytes());
+  /** Keeps many threads from decoding at once what would not fit afterwards. */
+  private <R> R decodeReserved(String sourceName, byte[] body, Supplier<R> decoder) {
+    if (account == null) {
+      return decoder.get();
+    }
+    long reservedBytes = Math.min(ValueSize.estimateBytes(body), account.getMaxEstimateBytes());
     chargeOrThrow(sourceName, reservedBytes);
     try {
-      ExactValue<R> exact = status == Status.OK ? decoder.tryDecodeExactly(body) : null;
-      if (exact != null) {
-        return new MeasuredValue<>(exact.value(), exact.heapBytes(), /* isExact= */ true);
-      }
-      R value = Call.decode(sourceName, status, body, decoder);
-      long heapBytes = decoder.isIntermediate() ? 0 : ValueSize.measureBytes(value, body.length);
-      return new MeasuredValue<>(value, heapBytes, /* isExact= */ false);
+      return decoder.get();
     } finally {
-      if (account != null) {
-        account.addBytes(-reservedBytes);
-      }
+      account.addBytes(-reservedBytes);
     }
   }
 
@@ -317,7 +303,7 @@ public final class CallScope {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE, "a re-run cannot call " + callee.name);
     }
-    return () -> Call.decode(callee.name, answer.status(), answer.body(), decoder);
+    return () -> Call.decode(callee, answer, decoder);
   }
 
   /** Starts a read for which {@link #findHit} returned null. */
@@ -659,23 +645,21 @@ public final class CallScope {
 
     @Override
     public R join() {
-      byte[] body = hit.body();
-      MeasuredValue<R> decoded = decodeMeasured(callee.name, hit.status(), body, decoder);
-      R value = decoded.value;
+      R value = decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
       if (!isCharged && !decoder.isIntermediate()) {
-        chargeOrThrow(callee.name, Math.max(0, decoded.heapBytes - body.length));
+        int length = hit.body().length;
+        long byteCount = ValueSize.measureBytes(value, length);
+        chargeOrThrow(callee.name, Math.max(0, byteCount - length));
         isCharged = true;
-        if (decoded.isExact || decoder.isShareable(value)) {
-          var shared = new DecodedValue(decoder, value, decoded.heapBytes, decoded.isExact);
+        if (decoder.isShareable(value)) {
+          var shared = new DecodedValue(decoder, value, byteCount);
           hit.setAttachment(shared);
-          receivedValues.addSharedValue(value, body, shared);
+          receivedValues.addValue(value, hit.body(), shared);
         }
       }
       return value;
     }
   }
-
-  private record MeasuredValue<R>(R value, long heapBytes, boolean isExact) {}
 
   private record CompletedCall<R>(R value) implements CallFuture<R> {
     @Override

@@ -20,9 +20,8 @@ final class DecodedValue extends SoftReference<Object> {
   /** Whether the value is known to encode to the cached body; see {@link ReceivedValues}. */
   volatile boolean isExact;
 
-  <R> DecodedValue(ResponseDecoder<R> decoder, R value, long byteCount, boolean isExact) {
+  <R> DecodedValue(ResponseDecoder<R> decoder, R value, long byteCount) {
     super(value);
-    this.isExact = isExact;
     this.decoder = decoder;
     this.byteCount = byteCount;
   }

@@ -10,33 +10,23 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable values that one handler run has received, with their bytes. If the handler returns
- * one of them, its response shares those bytes and is not encoded. That requires them to be what
- * encoding would give, so the response never depends on whether they were shared: a field that only
- * the callee's version knows is dropped as usual. Thread-safe. See journal/compiled-json.md.
+ * The cached immutable values that one handler run has received, with their bytes. If the handler
+ * returns one of them, its response shares those bytes and is not encoded. That requires them to be
+ * what encoding would give, so the response never depends on whether they were shared: a field that
+ * only the callee's version knows is dropped as usual. Thread-safe. See journal/compiled-json.md.
  */
 final class ReceivedValues {
   /** Encoding a shorter value costs no more than recording it. */
   private static final int MIN_BODY_BYTES = 256;
 
-  /** {@code unconfirmed} is null if {@code body} is known to be the encoding of {@code value}. */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
-  private record Source(@Nullable Object value, byte[] body, @Nullable DecodedValue unconfirmed) {}
+  private record Source(@Nullable Object value, byte[] body, DecodedValue shared) {}
 
   @GuardedBy("this")
   private @Nullable List<Source> sources;
 
-  /** Records a value that encodes to {@code body}. */
-  void addExactValue(@Nullable Object value, byte[] body) {
-    addSource(value, body, null);
-  }
-
   /** Records the value of {@code shared}. */
-  void addSharedValue(@Nullable Object value, byte[] body, DecodedValue shared) {
-    addSource(value, body, shared.isExact ? null : shared);
-  }
-
-  private void addSource(@Nullable Object value, byte[] body, @Nullable DecodedValue unconfirmed) {
+  void addValue(@Nullable Object value, byte[] body, DecodedValue shared) {
     if (body.length >= MIN_BODY_BYTES) {
       // The store returns a row in an Optional.
       Object content = value instanceof Optional<?> optional ? optional.orElse(null) : value;
@@ -44,7 +34,7 @@ final class ReceivedValues {
         if (sources == null) {
           sources = new ArrayList<>();
         }
-        sources.add(new Source(content, body, unconfirmed));
+        sources.add(new Source(content, body, shared));
       }
     }
   }
@@ -56,12 +46,12 @@ final class ReceivedValues {
     if (source == null) {
       return codec.encode(value);
     }
-    if (source.unconfirmed != null) {
+    if (!source.shared.isExact) {
       byte[] bytes = codec.encode(value);
       if (!Arrays.equals(bytes, source.body)) {
         return bytes;
       }
-      source.unconfirmed.isExact = true;
+      source.shared.isExact = true;
     }
     return source.body;
   }

@@ -3,8 +3,6 @@ package dev.pulsecache.runtime.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.api.NotFoundException;
-import dev.pulsecache.api.internal.ExactValue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a response to the value that a handler receives. Runs on the handler's thread. Decoders
@@ -13,11 +11,6 @@ import org.jspecify.annotations.Nullable;
 public interface ResponseDecoder<R> {
   /** Decodes the body of an OK response, without modifying or exposing the array. */
   R decode(byte[] body);
-
-  /** Returns the same value as {@link #decode} if it is known to be exact, or else null. */
-  default @Nullable ExactValue<R> tryDecodeExactly(byte[] body) {
-    return null;
-  }
 
   default R decodeNotFound(byte[] body) {
     throw new NotFoundException(new String(body, UTF_8));

@@ -1,13 +1,7 @@
 package dev.pulsecache.runtime.call;
 
-import static dev.pulsecache.api.internal.HeapSizes.COLLECTION_BYTES;
-import static dev.pulsecache.api.internal.HeapSizes.HEADER_BYTES;
-import static dev.pulsecache.api.internal.HeapSizes.NODE_BYTES;
-import static dev.pulsecache.api.internal.HeapSizes.REFERENCE_BYTES;
-
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
-import dev.pulsecache.api.internal.HeapSizes;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -31,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * length to dozens of times that. It assumes compressed references.
  */
 final class ValueSize {
+  private static final int HEADER_BYTES = 16;
+  private static final int REFERENCE_BYTES = 4;
+  private static final int COLLECTION_BYTES = 48;
+  private static final int NODE_BYTES = 40;
+
   /** Ends the traversal of a value that refers to objects which its codec did not create. */
   private static final int MAX_BYTES_PER_ENCODED_BYTE = 64;
 
@@ -86,7 +85,7 @@ final class ValueSize {
     switch (value) {
       case null -> {}
       case Boolean _, Enum<?> _, Class<?> _, Table<?> _, Codec<?> _ -> {}
-      case String text -> byteCount += HeapSizes.measureString(text);
+      case String text -> byteCount += 3L * HEADER_BYTES + text.length();
       case Integer _, Long _, Double _ -> byteCount += HEADER_BYTES;
       case Buffer buffer -> byteCount += COLLECTION_BYTES + buffer.capacity();
       default -> pendingObjects.push(value);
@@ -123,8 +122,7 @@ final class ValueSize {
     Class<?> type = value.getClass();
     if (type.isArray()) {
       byteCount +=
-          HEADER_BYTES
-              + (long) HeapSizes.measureField(type.componentType()) * Array.getLength(value);
+          HEADER_BYTES + (long) getFieldBytes(type.componentType()) * Array.getLength(value);
     } else if (value instanceof Record || markVisited(value)) {
       Layout layout = LAYOUTS.get(type);
       byteCount += layout.byteCount;
@@ -152,7 +150,7 @@ final class ValueSize {
     for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
       for (Field field : owner.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
-          byteCount += HeapSizes.measureField(field.getType());
+          byteCount += getFieldBytes(field.getType());
           if (!field.getType().isPrimitive() && field.trySetAccessible()) {
             referenceFields.add(field);
           }
@@ -160,5 +158,15 @@ final class ValueSize {
       }
     }
     return new Layout(byteCount, List.copyOf(referenceFields));
+  }
+
+  private static int getFieldBytes(Class<?> type) {
+    if (type == long.class || type == double.class) {
+      return Long.BYTES;
+    }
+    if (type == short.class || type == char.class) {
+      return Short.BYTES;
+    }
+    return type == byte.class || type == boolean.class ? Byte.BYTES : REFERENCE_BYTES;
   }
 }

@@ -10,8 +10,6 @@ import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
-import dev.pulsecache.api.internal.ExactValue;
-import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallScope;
@@ -234,11 +232,6 @@ public final class HandlerContext implements IntegrationContext {
     @Override
     public R decode(byte[] body) {
       return LossyResponses.decodeResponse(codec, body);
-    }
-
-    @Override
-    public @Nullable ExactValue<R> tryDecodeExactly(byte[] body) {
-      return JsonCodec.tryDecodeExactly(codec, body);
     }
 
     @Override

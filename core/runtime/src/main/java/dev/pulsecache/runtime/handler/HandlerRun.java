@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.api.internal.ExactValue;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RoundTripException;
 import dev.pulsecache.determinism.CheckedCode;
@@ -24,7 +23,6 @@ import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LimitExceededException;
-import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
@@ -210,8 +208,8 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     Q request;
     try {
       request =
-          scope.decodeRequest(
-              endpoint.getName(), key.getArgument(), new RequestDecoder<>(registration.endpoint()));
+          scope.decodeCharged(
+              endpoint.getName(), key.getArgument(), () -> decodeRequest(registration.endpoint()));
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;
@@ -239,6 +237,22 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       }
       return LossyResponses.appendMark(e.getJson());
     }
+  }
+
+  private <Q> Q decodeRequest(Endpoint<Q, ?> declaration) {
+    byte[] argument = key.getArgument();
+    if (ProxiedRequest.matchesArgument(argument)) {
+      return ProxiedRequest.CODEC.decode(argument).decodeRequest(declaration);
+    }
+    if (declaration.requiresIdentity()) {
+      IdentifiedRequest identified = IdentifiedRequest.decode(argument);
+      context.setIdentity(IdentifiedRequest.IDENTITY_CODEC.decode(identified.identity()));
+      argument = identified.request();
+      if (ProxiedRequest.matchesArgument(argument)) {
+        return ProxiedRequest.CODEC.decode(argument).decodeContent(declaration.getRequestCodec());
+      }
+    }
+    return declaration.getRequestCodec().decode(argument);
   }
 
   /** A failure means "no effect" only if none of the handler's writes can have been applied. */
@@ -286,36 +300,5 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private void recordFailure(Status failure, String message) {
     status = failure;
     body = message.getBytes(UTF_8);
-  }
-
-  private final class RequestDecoder<Q> implements ResponseDecoder<Q> {
-    private final Endpoint<Q, ?> declaration;
-
-    RequestDecoder(Endpoint<Q, ?> declaration) {
-      this.declaration = declaration;
-    }
-
-    @Override
-    public @Nullable ExactValue<Q> tryDecodeExactly(byte[] argument) {
-      return declaration.requiresIdentity() || ProxiedRequest.matchesArgument(argument)
-          ? null
-          : JsonCodec.tryDecodeExactly(declaration.getRequestCodec(), argument);
-    }
-
-    @Override
-    public Q decode(byte[] argument) {
-      if (ProxiedRequest.matchesArgument(argument)) {
-        return ProxiedRequest.CODEC.decode(argument).decodeRequest(declaration);
-      }
-      if (declaration.requiresIdentity()) {
-        IdentifiedRequest identified = IdentifiedRequest.decode(argument);
-        context.setIdentity(IdentifiedRequest.IDENTITY_CODEC.decode(identified.identity()));
-        argument = identified.request();
-        if (ProxiedRequest.matchesArgument(argument)) {
-          return ProxiedRequest.CODEC.decode(argument).decodeContent(declaration.getRequestCodec());
-        }
-      }
-      return declaration.getRequestCodec().decode(argument);
-    }
   }
 }

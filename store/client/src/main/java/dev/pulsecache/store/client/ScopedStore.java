@@ -11,8 +11,6 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
-import dev.pulsecache.api.internal.ExactValue;
-import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
@@ -224,12 +221,6 @@ final class ScopedStore implements StoreWriter {
     @Override
     public Optional<V> decode(byte[] body) {
       return Optional.of(codec.decode(body));
-    }
-
-    @Override
-    public @Nullable ExactValue<Optional<V>> tryDecodeExactly(byte[] body) {
-      ExactValue<V> row = JsonCodec.tryDecodeExactly(codec, body);
-      return row == null ? null : new ExactValue<>(Optional.of(row.value()), row.heapBytes());
     }
 
     @Override
