@@ -1,0 +1,102 @@
+"""A private Kubernetes control plane on loopback, with nodes that exist only as objects."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+DEPLOY_DIRECTORY = Path(__file__).resolve().parent
+Resource = dict[str, Any]
+
+
+def run_command(*arguments: object, **options: Any) -> str:
+    result = subprocess.run([str(argument) for argument in arguments], text=True, capture_output=True, timeout=180, **options)
+    if result.returncode != 0:
+        raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
+    return result.stdout
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 180) -> None:
+    deadline_s = time.monotonic() + timeout_s
+    last_error = None
+    while time.monotonic() < deadline_s:
+        try:
+            if condition():
+                return
+        except (RuntimeError, OSError) as error:
+            last_error = error
+        time.sleep(0.2)
+    raise TimeoutError(f"The timeout of {timeout_s} s expired before {description}; last error: {last_error}")
+
+
+def allocate_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+
+
+class ControlPlane:
+    """Every client gets this server's kubeconfig explicitly. `stack` ends the processes."""
+
+    def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
+        self.directory, self.stack = directory, stack
+        self.kubeconfig = directory / "kubeconfig"
+        self.environment = {"PATH": os.environ["PATH"], "HOME": str(directory)}
+        etcd_port, peer_port, api_port = allocate_ports(3)
+        etcd_url, token = f"http://127.0.0.1:{etcd_port}", os.urandom(16).hex()
+        key_file, token_file = directory / "service-account.key", directory / "tokens.csv"
+        run_command("openssl", "genrsa", "-out", key_file, 2048)
+        token_file.write_text(f"{token},admin,admin,system:masters\n")
+        self.kubeconfig.touch(0o600)
+        self.kubeconfig.write_text(json.dumps({
+            "apiVersion": "v1", "kind": "Config", "current-context": "test",
+            "clusters": [{"name": "test", "cluster": {
+                "server": f"https://127.0.0.1:{api_port}", "certificate-authority": str(directory / "apiserver.crt")}}],
+            "users": [{"name": "test", "user": {"token": token}}],
+            "contexts": [{"name": "test", "context": {"cluster": "test", "user": "test", "namespace": "default"}}]}))
+        self.start_process("etcd", "etcd", f"--data-dir={directory}/etcd", "--unsafe-no-fsync", f"--listen-client-urls={etcd_url}",
+                           f"--advertise-client-urls={etcd_url}", f"--listen-peer-urls=http://127.0.0.1:{peer_port}")
+        self.start_process("apiserver", "kube-apiserver", f"--etcd-servers={etcd_url}", f"--cert-dir={directory}",
+                           "--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", f"--secure-port={api_port}",
+                           "--endpoint-reconciler-type=none", f"--token-auth-file={token_file}", "--authorization-mode=RBAC",
+                           "--service-cluster-ip-range=198.51.100.0/24", "--service-account-issuer=test",
+                           f"--service-account-key-file={key_file}", f"--service-account-signing-key-file={key_file}")
+        wait_until(lambda: self.run_kubectl("get", "--raw", "/readyz"), "the API server is ready")
+        options = [f"--kubeconfig={self.kubeconfig}", "--leader-elect=false", "--secure-port=0"]
+        self.start_process("controllers", "kube-controller-manager", *options, "--kube-api-qps=500",
+                           "--controllers=statefulset,deployment,replicaset,serviceaccount,persistentvolume-binder",
+                           "--pvclaimbinder-sync-period=1s", f"--flex-volume-plugin-dir={directory}/plugins")
+        self.start_process("scheduler", "kube-scheduler", *options)
+
+    def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        with open(self.directory / f"{name}.log", "a") as log:
+            process = subprocess.Popen([str(argument) for argument in arguments], stdout=log, stderr=log, env=self.environment)
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        return process
+
+    def run_kubectl(self, *arguments: object, **options: Any) -> str:
+        return run_command("kubectl", "--kubeconfig", self.kubeconfig, *arguments, env=self.environment, **options)
+
+    def list_resources(self, kind: str) -> list[Resource]:
+        return json.loads(self.run_kubectl("get", kind, "--output=json"))["items"]
+
+    def install_chart(self, *options: str) -> str:
+        return run_command("helm", "--kubeconfig", self.kubeconfig, "upgrade", "--install", "shop", DEPLOY_DIRECTORY / "helm/pulse-cache",
+                           "--values", DEPLOY_DIRECTORY / "example-values.yaml", "--set", "image=shop", *options, env=self.environment)
+
+    def create_nodes_and_volumes(self, zones: list[str], volume_count: int) -> None:
+        resources: list[Resource] = [
+            {"apiVersion": "v1", "kind": "Node", "status": {"capacity": {"cpu": "64", "memory": "256Gi", "pods": "110"}},
+             "metadata": {"name": f"node-{index}", "labels": {"kubernetes.io/hostname": f"node-{index}", "topology.kubernetes.io/zone": zone}}}
+            for index, zone in enumerate(zones)]
+        resources += [
+            {"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": f"volume-{index}"},
+             "spec": {"capacity": {"storage": "10Gi"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": f"/unused/{index}"}}}
+            for index in range(volume_count)]
+        self.run_kubectl("create", "--filename=-", input=json.dumps({"apiVersion": "v1", "kind": "List", "items": resources}))
+        self.run_kubectl("taint", "nodes", "--all", "node.kubernetes.io/not-ready-")

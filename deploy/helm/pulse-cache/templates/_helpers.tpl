@@ -1,0 +1,91 @@
+{{/* The settings of the service .name, with the defaults and the name of its objects. */}}
+{{- define "pulse.getService" -}}
+{{- $service := mergeOverwrite (deepCopy .root.Values.serviceDefaults) (get .root.Values.services .name) -}}
+{{- set $service "objectName" (printf "%s-%s" .root.Release.Name (replace "_" "-" .name)) | toYaml -}}
+{{- end -}}
+
+{{- define "pulse.renderClusterFile" -}}
+{{- range list "name" "services" "store" "zones" -}}
+  {{- if hasKey $.Values.config . -}}{{- fail (printf "config.%s cannot be set with this chart" .) -}}{{- end -}}
+{{- end -}}
+{{- /* The final dot avoids a query per search domain. Replicas omit it, to match the pod's /etc/hosts. */ -}}
+{{- $domain := printf "%s.svc.%s" .Release.Namespace .Values.clusterDomain -}}
+{{- $services := dict -}}
+{{- range $name, $_ := .Values.services -}}
+  {{- $service := include "pulse.getService" (dict "root" $ "name" $name) | fromYaml -}}
+  {{- $dns := dict "name" (printf "%s-members.%s." $service.objectName $domain) "link_port" 7000 "admin_port" 9000 -}}
+  {{- if $service.entry -}}{{- $_ := set $dns "http_port" 8080 -}}{{- end -}}
+  {{- $_ := set $services $name (dict "entry" $service.entry "dns" $dns) -}}
+{{- end -}}
+{{- $shards := list -}}
+{{- range $shard := until (int .Values.store.shards) -}}
+  {{- $replicas := list -}}
+  {{- range $index := until 5 -}}
+    {{- $id := printf "store-%d-%d" $shard $index -}}
+    {{- $host := printf "%s-%s.%s-store.%s" $.Release.Name $id $.Release.Name $domain -}}
+    {{- $replicas = append $replicas (dict "id" $id "link" (print $host ":7000") "raft" (print $host ":7200") "admin" (print $host ":9000") "data_directory" "/var/lib/pulse/data/replica") -}}
+  {{- end -}}
+  {{- $shards = append $shards (dict "replicas" $replicas) -}}
+{{- end -}}
+{{- $store := dict "shards" $shards "allow_creation" false "sync_record_directory" "/var/lib/pulse/records" -}}
+{{- $tls := dict "certificate" "/etc/pulse/tls/tls.crt" "private_key" "/etc/pulse/tls/tls.key" "trusted_certificates" "/etc/pulse/tls/ca.crt" -}}
+{{- mergeOverwrite (deepCopy .Values.config) (dict "name" .Release.Name "services" $services "store" $store "security" (dict "tls" $tls)) | toYaml -}}
+{{- end -}}
+
+{{- define "pulse.renderLabels" -}}
+app.kubernetes.io/name: pulse-cache
+app.kubernetes.io/instance: {{ .root.Release.Name | quote }}
+app.kubernetes.io/component: {{ .component | quote }}
+{{- if hasKey . "shard" }}
+pulse-cache/shard: {{ .shard | quote }}
+{{- end }}
+{{- end -}}
+
+{{/* Most fields of the cluster file are read only at the start, so a change replaces the pods. */}}
+{{- define "pulse.renderPodAnnotations" -}}
+pulse-cache/cluster-file-checksum: {{ include "pulse.renderClusterFile" . | sha256sum | quote }}
+{{- end -}}
+
+{{- define "pulse.renderPodFields" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+volumes:
+  - {name: config, configMap: {name: {{ .Release.Name }}-cluster}}
+  - {name: tls, secret: {secretName: {{ required "tlsSecret is required" .Values.tlsSecret | quote }}, defaultMode: 288}} # 0440
+  - {name: tmp, emptyDir: {}}
+{{- end -}}
+
+{{/* Ends with the list volumeMounts, which the caller may extend. */}}
+{{- define "pulse.renderContainerFields" -}}
+image: {{ .settings.image | default .root.Values.image | required "image is required" | quote }}
+resources: {{ toJson .settings.resources }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+startupProbe:
+  httpGet: {path: /healthz, port: admin, scheme: HTTPS}
+  periodSeconds: 2
+  timeoutSeconds: 2
+  failureThreshold: 300
+livenessProbe:
+  httpGet: {path: /healthz, port: admin, scheme: HTTPS}
+  timeoutSeconds: 5
+  failureThreshold: 6
+readinessProbe:
+  httpGet: {path: /readyz, port: admin, scheme: HTTPS}
+  periodSeconds: 2
+  timeoutSeconds: 2
+volumeMounts:
+  - {name: config, mountPath: /etc/pulse/config, readOnly: true}
+  - {name: tls, mountPath: /etc/pulse/tls, readOnly: true}
+  - {name: tmp, mountPath: /tmp}
+{{- end -}}
