@@ -102,6 +102,8 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Calls and frames per request at full size](mesh-cost.md)
 - [Scaling to many machines](scaling.md)
 - [Placing processes on hosts](placement.md)
+- [Goodput with the default codec](default-codec-goodput.md)
+- [Encoding and decoding plain types without Jackson](compiled-json.md)
 
 ## PostgreSQL, Spring, gRPC and the sidecar
 
@@ -127,6 +129,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Dashboard and hot keys](dashboard.md)
 - [Dashboard figures that are true](dashboard-figures.md)
 - [Ordinary container and proxy situations](containers.md)
+- [Kubernetes: start-up, DNS, the image and the chart](kubernetes.md)
 
 ## Verification and benchmarks
 

@@ -1,5 +1,7 @@
 # Encoding and decoding plain types without Jackson
 
+**The codec was removed again in `281eaec4`; only the sharing of bytes remains.** See [the last section](#why-the-codec-was-removed).
+
 ## Problem
 
 With the default codec, `2d9a8184` reached goodput's limits at a third of the rate that it served with padding. In a
@@ -41,3 +43,13 @@ a cached value that Jackson decoded, the first run that returns it encodes and c
 
 With both changes, the four parts above fell from 18.7% to 4.6% of the profile, and the collector from 6.2% to 4.5%. **The two changes were not measured apart in a cluster.** A value that is
 embedded in a larger response is still encoded, at about 1.3 µs per KB. The cost of a handler that returns a cached 50 KB value was not compared with padding again; a test shows only that it shares the array.
+
+## Why the codec was removed
+
+It was about 1,100 lines of hand-written JSON parsing and printing, with Jackson as a fallback. The project takes its speed from well-kept libraries, with each piece of logic written once,
+and this was a second implementation of the format of every stored row. `e51a5eee` and `33b2a72c` keep it for comparison.
+
+What remains is the path that encodes once and compares, so a cached value shares its bytes from its first hit, and a value that missed does not. The loss is at most the 14 points of the profile above.
+The new compiler options already halve Jackson's time for large values. **No cluster run has measured this combination.**
+
+The next options, none of which has been tried, are the same method-handle bindings on Jackson's streaming parser and generator, Jackson's Blackbird module, and DSL-JSON. The table above is their target.

@@ -1,5 +1,7 @@
 # Goodput with the default codec
 
+**Every candidate row below includes a codec that was [later removed](compiled-json.md#why-the-codec-was-removed), so none describes the present code.**
+
 ## Method
 
 `pullwick-peak.yaml` with 102 processes on 24 of 32 cores of an otherwise idle virtual machine. The rate rose for 55 or 60 s, and then through four steps of 13 s, each judged on its last 9 s.
