@@ -35,5 +35,3 @@ were loaded in turn on one core of a shared machine. Thousands of hits per CPU-s
 | 3 | 47, 43, 41 | 46, 42, 36 |
 
 That is 6% to 15%, and more while the JVM is warming up. It stays.
-
-The [compiled codec](compiled-json.md) has since replaced it.
