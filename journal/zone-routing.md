@@ -60,6 +60,31 @@ No row meets the objectives for the return. The restarted processes saturated th
 | Where does a call go without a local instance? | To the key's owner in a zone that is chosen by weighted rendezvous hashing | One ring of all remote instances, whose owners have not cached the key |
 | Do gateways with a zone start selective? | No, because their balancer is expected to have affinity | |
 
+## Full size
+
+The command of [Availability zones](../docs/zones.md#rehearsing-the-holiday-peak) ran once, without a fault or the checker, on `710fb668` with the new placement and the second zone's 10%. It had 3,000 processes (five replicas per shard) on 450 hosts, the 1.1 s lease and a key share of 0.02.
+At that share a row below is about one simulated second, so the run shows the start of an overload and not its outcome. Merged keys also exaggerate hot rows.
+
+| Second of the schedule | Requests/s | Calls | Read p50 / p99, ms | Busiest host | Refused |
+|--:|--:|--:|--:|--:|--:|
+| 100 | 290,000 | 6.96 | 41 / 233 | 81% | 0 |
+| 150 | 551,000 | 4.50 | 80 / 465 | 93% | 0 |
+| 200 | 602,000 | 4.19 | 183 / 2,294 | 95% | 0 |
+| 240 to 300 | 601,000 | 5.94 | 664 / 2,376 | 96% | 0.33% |
+
+**The limit of 3 calls is missed, and so are the latency objectives.** The limit on bytes is met: under 0.1% crossed zones.
+
+| Order | Limit | Evidence |
+|--:|---|---|
+| 1 | The memory budget of `product_card` | It made 0.70 evictions per request; the next service made 0.05. The calls stopped falling and rose again, and the five busiest edges all start or end at it. |
+| 2 | Single event loops | Eight of the nine busiest were instances of `product_card`, at 0.91 to 0.98 cores. The other was `couriers-2`, at 0.95. |
+| 3 | Single hosts | The busiest was 96% busy, while all processes together used 595 of 1,800 cores. The busiest host had 19,500 packets/s and the median 9,200. The busiest ones all had a store replica and a gateway. |
+
+Congestion reports added 2.7 frames per request, of 15.7. Leases took 0.57. There were 120,000 links, of which 105,000 were leased and 43,000 led to the store; `store_db` and `price_db` had 34,600 of those.
+
+The run does not separate the causes of the evictions. The catalog has 80,000 products instead of 50,000, the second zone adds copies, and the instance counts and budgets are those for 400,000 requests/s. The next runs should give `product_card` more memory and
+instances, and then remove the second zone's share. The loss of a zone was not run at this size, and neither was a comparison of link counts with the last release.
+
 ## What failed
 
 The first comparison used exact keys at the full rate per shop. It advanced by about 13 simulated seconds in 80 s, so the keys were merged and the rate lowered together.
