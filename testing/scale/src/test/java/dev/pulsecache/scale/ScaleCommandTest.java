@@ -120,6 +120,19 @@ class ScaleCommandTest {
   }
 
   @Test
+  void countsTheBytesOfCallsThatLeaveTheirZone() throws IOException {
+    // With one instance of pages in each zone, only another zone can replace it.
+    String workload =
+        WORKLOAD.replace("pages: {instances: 10}", "pages: {instances: 3}")
+            + "faults: [{at_s: 3, duration_s: 14, action: crash, target: {type: instance, service: pages, index: 0}}]";
+
+    JsonNode report = runCommand(directory, workload, "--zones=3", "--hosts=6");
+
+    assertThat(report.at("/timeline/1/cross_zone_byte_share").doubleValue()).isZero();
+    assertThat(report.at("/timeline/10/cross_zone_byte_share").doubleValue()).isBetween(0.05, 0.7);
+  }
+
+  @Test
   void countsEveryCallOfAnUncachedRun() throws IOException {
     JsonNode report = runCommand(directory, WORKLOAD, "--no-cache");
 
