@@ -110,3 +110,10 @@ They were measured together, as the difference between the last two columns.
 - **Releases crossed an idle graph at one level per clock sample,** which exceeded the simulator's limit of 16 s in one regression seed. An idle manager now sends them at once.
 - **The old lease had hidden other timeouts.** The freeze of a reshard was an eighth of it, and a resent call had two link timeouts. Both keep their former values. The entries of a removed instance still have
   three quarters of a lease to move, which is now 0.8 s; the cost of that was not measured.
+
+## The storefront's fault campaign
+
+One run of `pullwick-peak.yaml` with `pullwick-faults.yaml` at `83943ddc`, with the default codec, on 18 server cores instead of 24 while other tests used the rest of the machine.
+None of 1,471,284 replies was stale, and 14 of 16 objectives were met. The longest write before the cache drop took 2,638 ms, which is within the objective of 3,500 but above the aim of 1.2 s; it was not traced.
+Both misses follow the drop of every cache, which failed 39% of the reads for 22 s: 30 s later, read p99 was 53 ms (limit 25) and write p99 68 ms (limit 50). An earlier commit on 24 cores failed 26% for 7 s,
+and met those two. No run separates the fewer cores from the new admission.
