@@ -21,7 +21,7 @@ from client import create_tls_context
 TOOL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 ROOT_DIRECTORY = TOOL_DIRECTORY.parent.parent
 CLUSTER_NAME = "promise-check"
-LEASE_S = 4  # The default of lease.duration.
+LEASE_S = 4  # The longest default of lease.duration, which a cluster has during an upgrade from cluster version 1.
 MOVE_PATTERN = re.compile(r"from shard (?P<source>\d+) to shard (?P<destination>\d+)")
 
 
