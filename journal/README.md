@@ -147,3 +147,4 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [An independent check of rows, sidecar versions and PostgreSQL roles](data-path-check.md)
 - [Checking upgrades, row stamps, sync records and deployments from outside](upgrade-and-identity-check.md)
 - [Keeping the tests strict when the detectors were replaced](test-review-closed-set.md)
+- [An independent check of short leases, witnesses and majority restarts](short-lease-and-quorum-check.md)
