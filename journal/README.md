@@ -64,6 +64,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [When a gateway leaves its load balancer](readiness.md)
 - [Taking back a cold process](harmless-return.md)
 - [Moving a zone's leaders](zone-failover.md)
+- [A paused zone, measured before and after the zone changes](zone-faults-measured.md)
 
 ## Store and replication
 
