@@ -114,6 +114,11 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     return decode(callee, requireNonNull(outcome), decoder);
   }
 
+  /** Returns whether this call, which is done, is a write that may have changed anything. */
+  boolean mayHaveEffect() {
+    return kind == RequestKind.WRITE && decoder.mayHaveEffect(requireNonNull(outcome).status());
+  }
+
   @Override
   public void run() {
     scope.window.addCall(this);

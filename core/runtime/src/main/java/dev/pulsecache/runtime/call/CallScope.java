@@ -400,7 +400,7 @@ public final class CallScope {
       account.addBytes(-encoded.hit.body().length);
     } else if (future instanceof Call<?> call) {
       Outcome outcome = requireNonNull(call.outcome);
-      if (call.kind == RequestKind.WRITE && Failures.mayHaveEffect(outcome.status())) {
+      if (call.mayHaveEffect()) {
         return;
       }
       call.isDiscarded = true;
@@ -600,12 +600,7 @@ public final class CallScope {
   public boolean awaitWrites() {
     List<Call<?>> writes = getWrites();
     waiter.awaitAll(writes);
-    for (Call<?> write : writes) {
-      if (Failures.mayHaveEffect(requireNonNull(write.outcome).status())) {
-        return true;
-      }
-    }
-    return false;
+    return writes.stream().anyMatch(Call::mayHaveEffect);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.api.NotFoundException;
+import dev.pulsecache.protocol.Status;
 
 /**
  * Converts a response to the value that a handler receives. Runs on the handler's thread. Decoders
@@ -14,6 +15,11 @@ public interface ResponseDecoder<R> {
 
   default R decodeNotFound(byte[] body) {
     throw new NotFoundException(new String(body, UTF_8));
+  }
+
+  /** Returns whether a write that ended with {@code status} may have changed anything. */
+  default boolean mayHaveEffect(Status status) {
+    return Failures.mayHaveEffect(status);
   }
 
   /** Returns whether the value is only a step toward another one, which its caller counts. */

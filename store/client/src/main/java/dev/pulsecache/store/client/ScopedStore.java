@@ -11,6 +11,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
@@ -273,6 +274,12 @@ final class ScopedStore implements StoreWriter {
     @Override
     public Boolean decodeNotFound(byte[] body) {
       return false;
+    }
+
+    /** {@code NOT_FOUND} reports a failed expectation, so no operation was applied. */
+    @Override
+    public boolean mayHaveEffect(Status status) {
+      return status != Status.NOT_FOUND && ResponseDecoder.super.mayHaveEffect(status);
     }
   }
 }

@@ -7,18 +7,14 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.WriteEndpoint;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs of Java handlers; see docs/known-issues.md. */
-class HandlerKnownIssuesTest {
+/** A write that the store refuses has no effect, so its request is safe to retry. */
+class RefusedWriteTest {
   record OldPrice(int cents) {}
 
   record Price(int cents, int discount) {}
 
   @Test
-  @ExpectedToFail(
-      value = "The first attempt's failed expectation counts as a possible effect",
-      withExceptions = AssertionError.class)
   void reportsRefusedCompareAndSetAsWithoutEffect() {
     var endpoint = WriteEndpoint.of("shop.set_price", Integer.class, Boolean.class);
     var oldKey = Table.of("prices", OldPrice.class).getKey(1);
