@@ -6,6 +6,7 @@ description: >
 duration_s: 300
 warmup_s: 240
 params: {STORES: 500, PRODUCTS: 80000, USERS: 1000000, ORDERS: 200000, COURIERS: 40000, CATEGORIES: 800, QUERIES: 100000, RECIPES: 2000}
+stored_rows: {stock_level: [STORES, PRODUCTS], store_price: [STORES, PRODUCTS]}
 
 # Those of pullwick-peak.yaml, and the feed's at the end. An overlay replaces the whole field.
 endpoints:

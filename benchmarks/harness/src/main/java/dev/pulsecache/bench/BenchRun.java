@@ -5,6 +5,7 @@ import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.cluster.ClusterSampler;
 import dev.pulsecache.bench.cluster.CollectorLog;
 import dev.pulsecache.bench.cluster.CpuLayout;
+import dev.pulsecache.bench.cluster.RowLoader;
 import dev.pulsecache.bench.cluster.ServerBuild;
 import dev.pulsecache.bench.cluster.UsageLog;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
@@ -101,6 +102,7 @@ record BenchRun(
       CpuLayout.setOwnAffinity(setup.cpus.getGeneratorCpus());
       try (var inspector = new ClusterInspector(servers::getConfig)) {
         inspector.waitForPreferredLeaders(setup.progressLog);
+        new RowLoader(workload, servers.getConfig(), inspector).loadRows(setup.progressLog);
       }
       driveCluster(servers, history)
           .createReport(baseline)
@@ -172,6 +174,7 @@ record BenchRun(
         finalState.recordLoggedPuts(inspector, servers.getConfig(), clock);
       }
       finalState.recordFinalRows(inspector, setup.deployment.codec());
+      failures.addAll(new RowLoader(workload, servers.getConfig(), inspector).verifyRowCount());
       failures.addAll(FaultOutcome.describeFailures(faults));
       failures.addAll(servers.describeExitedProcesses());
       servers.findOutOfMemoryIds().stream()

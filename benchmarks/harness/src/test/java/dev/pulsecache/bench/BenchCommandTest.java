@@ -55,6 +55,16 @@ class BenchCommandTest {
   }
 
   @Test
+  void loadsStoredRowsAndFindsThemAfterTheTraffic() throws IOException {
+    Path overlay =
+        Files.writeString(directory.resolve("rows.yaml"), "stored_rows: {counter: [12000]}");
+
+    BenchReport report = runBenchmark(0, overlay.toString(), "--shards=2");
+
+    assertThat(report.check().repliesChecked()).isEqualTo(4 * 20 * 3);
+  }
+
+  @Test
   void injectsEveryKindOfFaultWithoutViolation() throws IOException {
     Path overlay =
         Files.writeString(

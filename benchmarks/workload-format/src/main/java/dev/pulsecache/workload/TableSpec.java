@@ -19,7 +19,8 @@ public record TableSpec(
     List<String> keyNames,
     Expression init,
     int slotCount,
-    int valueBytes) {
+    int valueBytes,
+    KeySpace storedKeys) {
 
   public Value computeInitialValue(ListValue key) {
     var bindings = new Bindings(slotCount);

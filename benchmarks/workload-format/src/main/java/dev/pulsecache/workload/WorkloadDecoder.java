@@ -16,6 +16,8 @@ import java.util.Optional;
 
 /** Decodes the top level of a workload file and applies scaling. */
 final class WorkloadDecoder {
+  private static final long MAX_STORED_ROW_COUNT = 10_000_000_000L;
+
   private final YamlNode root;
   private final Overrides overrides;
   private final double scale;
@@ -135,7 +137,31 @@ final class WorkloadDecoder {
     tables.put(
         name,
         new TableSpec(
-            tables.size(), name, service, keyNames, init, scope.getSlotCount(), valueBytes));
+            tables.size(),
+            name,
+            service,
+            keyNames,
+            init,
+            scope.getSlotCount(),
+            valueBytes,
+            decodeStoredKeys(root.get("stored_rows").get(name), keyNames)));
+  }
+
+  private KeySpace decodeStoredKeys(YamlNode node, List<String> keyNames) {
+    if (!node.isPresent()) {
+      return KeySpace.EMPTY;
+    }
+    List<Long> sizes = node.asList(size -> Fields.decodeInteger(size, params, 1));
+    double rowCount = sizes.stream().mapToDouble(size -> size).reduce(1, (a, b) -> a * b);
+    if (sizes.size() != keyNames.size()) {
+      node.reportError(
+          "expected %d size(s) for %s, found %d"
+              .formatted(keyNames.size(), keyNames, sizes.size()));
+    } else if (rowCount > MAX_STORED_ROW_COUNT) {
+      node.reportError(
+          "expected at most %d rows, found the sizes %s".formatted(MAX_STORED_ROW_COUNT, sizes));
+    }
+    return new KeySpace(sizes);
   }
 
   private StreamSpec scaleStream(StreamSpec stream) {

@@ -3,6 +3,7 @@ package dev.pulsecache.bench.multihost;
 import dev.pulsecache.bench.FinalStateRecorder;
 import dev.pulsecache.bench.RunHistories;
 import dev.pulsecache.bench.cluster.ClusterInspector;
+import dev.pulsecache.bench.cluster.RowLoader;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.RunClock;
@@ -82,6 +83,7 @@ final class CoordinatedRun {
           var finalState = new FinalStateRecorder(workload, history);
           finalState.recordLoggedPuts(inspector, config, clock);
           finalState.recordFinalRows(inspector, plan.codec());
+          failures.addAll(new RowLoader(workload, config, inspector).verifyRowCount());
           barriers.openBarrier(Stage.REPLAYED);
           collectHistories(monitor);
         } catch (IOException | InvalidInputException e) {
@@ -120,6 +122,7 @@ final class CoordinatedRun {
               "a run starts from an empty store, but the cluster has rows; empty --data-dir on each store host");
         });
     inspector.waitForPreferredLeaders(progressLog);
+    new RowLoader(workload, config, inspector).loadRows(progressLog);
     roundTripMs = inspector.measureRoundTripMs();
   }
 

@@ -13,8 +13,14 @@ public final class BenchRoutes {
   /** GET: the {@link Metric}s by field name, which cost much less than a scrape of all metrics. */
   public static final String SAMPLE = "/bench/sample";
 
-  /** POST an encoded key to a store replica: a page of the rows after that key. */
+  /** POST an encoded key to a store replica: a page of the changed rows after that key. */
   public static final String ROWS = "/bench/rows";
+
+  /** POST to a store replica: the number of the workload's {@code stored_rows} that it has. */
+  public static final String COUNT_ROWS = "/bench/count-rows";
+
+  /** POST a {@link RowRoutes.RowRange} to a service instance: stores the rows' initial values. */
+  public static final String LOAD_ROWS = "/bench/load-rows";
 
   /** POST to a service instance: removes and returns a page of its {@link PutLog}. */
   public static final String PUTS = "/bench/puts";
@@ -25,8 +31,6 @@ public final class BenchRoutes {
   /** POST a {@link FaultEffect}: sets the effect of the fault with the parameter {@code id}. */
   public static final String FAULT = "/bench/fault";
 
-  private static final int ROWS_PER_PAGE = 2000;
-
   private BenchRoutes() {}
 
   static void addRoutes(
@@ -36,14 +40,22 @@ public final class BenchRoutes {
     process
         .findStoreNode()
         .ifPresent(
-            node ->
-                server.addAction(
-                    ROWS,
-                    request ->
-                        node.listRows(request.decodeBody(byte[].class), ROWS_PER_PAGE).join()));
+            node -> {
+              server.addAction(
+                  ROWS,
+                  request -> RowRoutes.listChangedRows(node, request.decodeBody(byte[].class)));
+              server.addAction(COUNT_ROWS, _ -> RowRoutes.countLoadedRows(node));
+            });
     process
         .findServiceNode()
-        .ifPresent(node -> server.addAction(CLEAR_CACHE, _ -> clearCache(node, ttlCache)));
+        .ifPresent(
+            node -> {
+              server.addAction(CLEAR_CACHE, _ -> clearCache(node, ttlCache));
+              server.addAction(
+                  LOAD_ROWS,
+                  request ->
+                      RowRoutes.loadRows(node, request.decodeBody(RowRoutes.RowRange.class)));
+            });
     server.addAction(PUTS, _ -> PutLog.INSTANCE.removePage());
     if (faults != null) {
       server.addAction(

@@ -14,11 +14,13 @@ import dev.pulsecache.workload.WorkloadFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The application whose services, tables and handlers a workload file describes. */
 public final class WorkloadApplication implements Application {
   private static volatile @Nullable TtlCache ttlCache;
+  private static volatile @Nullable WorkloadSchema registeredSchema;
 
   /** The {@code application.settings} of the cluster file. */
   public record Settings(String workloadFile, double scale, WorkloadCodec codec) {}
@@ -43,6 +45,11 @@ public final class WorkloadApplication implements Application {
     ttlCache = cache;
   }
 
+  /** Returns the schema of the workload that this process runs. */
+  public static WorkloadSchema getRegisteredSchema() {
+    return Objects.requireNonNull(registeredSchema);
+  }
+
   @Override
   public void register(Registry registry) {
     Settings settings = registry.getSettings(Settings.class);
@@ -50,11 +57,9 @@ public final class WorkloadApplication implements Application {
         WorkloadFile.read(
                 List.of(Path.of(settings.workloadFile())), Overrides.ofScale(settings.scale()))
             .workload();
-    registerWorkload(
-        registry,
-        workload,
-        new WorkloadSchema(workload, settings.codec()),
-        HandlerEnvironment.SYSTEM);
+    var schema = new WorkloadSchema(workload, settings.codec());
+    registeredSchema = schema;
+    registerWorkload(registry, workload, schema, HandlerEnvironment.SYSTEM);
   }
 
   /** Registers the tables and handlers of {@code workload}, whose schema is {@code schema}. */

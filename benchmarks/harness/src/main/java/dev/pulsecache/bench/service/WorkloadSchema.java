@@ -1,6 +1,8 @@
 package dev.pulsecache.bench.service;
 
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.workload.EndpointSpec;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The API's endpoints, tables and update functions for one workload. Immutable. */
 public final class WorkloadSchema {
+  private final Workload workload;
   private final List<WorkloadTable<?>> tables;
   private final List<byte[]> keyPrefixes;
   private final List<WorkloadEndpoint<?, ?>> endpoints;
@@ -38,6 +41,7 @@ public final class WorkloadSchema {
   }
 
   public WorkloadSchema(Workload workload, WorkloadCodec codec) {
+    this.workload = workload;
     String entryService = workload.getEntryService().name();
     WorkloadFormats formats =
         codec == WorkloadCodec.DEFAULT ? new RecordFormats(workload) : new PaddedFormats();
@@ -79,6 +83,15 @@ public final class WorkloadSchema {
 
   public int getShardIndex(TableSpec table, ListValue key, int shardCount) {
     return Math.floorMod(getTable(table).getKey(key).getPartitionHash(), shardCount);
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  /** Stores the initial value of a row, at version 0. */
+  public CallFuture<?> putInitialRow(StoreWriter store, TableSpec table, ListValue key) {
+    return getTable(table).putRow(store, key, new StoredRow(0, table.computeInitialValue(key)));
   }
 
   /** Decodes a row as the store holds it. */

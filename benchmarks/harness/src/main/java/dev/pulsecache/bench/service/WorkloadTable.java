@@ -1,6 +1,8 @@
 package dev.pulsecache.bench.service;
 
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.workload.expression.IntegerValue;
 import dev.pulsecache.workload.expression.ListValue;
@@ -24,6 +26,10 @@ final class WorkloadTable<V> {
       parts[index] = part instanceof IntegerValue(long integer) ? integer : part.toString();
     }
     return table.getKey(parts);
+  }
+
+  CallFuture<?> putRow(StoreWriter store, ListValue key, StoredRow row) {
+    return store.putAsync(getKey(key), rowFormat.createMessage(row));
   }
 
   StoredRow decodeRow(byte[] bytes) {
