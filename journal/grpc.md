@@ -39,8 +39,25 @@ hit scan the body. Each method is its own endpoint, so that one failed audit or 
 replaces a copy of each transport's size checks and error texts, and covers a callee that lacks the endpoint. A timeout is not repeated,
 because that would triple the load of an overloaded callee; hence the limit of `request_timeout`.
 
-Cancellation ends only the caller's call. A run may serve several callers and its result is saved, so a cancel frame would need a count of
-the interested callers at each level, to save at most one `request_timeout` of work.
+## Cancellation
+
+At first a cancellation ended only the caller's call, because a run may serve several callers. So a method that waits for its cancellation,
+or hedged calls, kept working for up to one `request_timeout`. Now a `CANCEL` frame names a read, and the callee answers it at once, so
+every request still has exactly one response.
+
+| Option | Assessment |
+|---|---|
+| Each request refers to its shared work, with a count of its awaiting requests | Immediate, but every miss maintains the count, also for the coalescer's late reads, which move between executions. |
+| **`CancellationMonitor` polls the work that can be cancelled, at each tick** | Up to 20 ms at the caller and 20 ms at the callee. Other misses pay one map entry on their link. A client's departure is the `hasClosed` that admission already polls, for HTTP and gRPC. |
+| Cancelling every handler's calls | An application that ignores cancellation would see failures that it does not see without the cache. |
+
+A run is cancellable only if its integration asks for that with `whenCancelled`. Both gRPC servers do. The application then passes the
+cancellation on to its own calls, as it does without the cache. The HTTP sidecar does not ask: HTTP/1.1 cannot tell a departed client from a
+half-closed connection, most applications keep working after a close, and a page that every client abandons would never become cached.
+
+Safety: the only new outcome is an unsaved failure, which a timeout could already produce at any time. A cancelled run's output is replaced
+by that failure on the event loop, before the save, so a partial response is never shared. Reads that arrive after the cancellation get the
+next execution. That is also why a method may now call `isCancelled()`: a run that can have seen `true` is not saved.
 
 ## Java: wrapped builders instead of bare interceptors
 

@@ -16,6 +16,7 @@ import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +34,26 @@ public final class Outcomes {
       @Nullable String traceContext,
       BiConsumer<Outcome, String> responder) {
     fetchOutcome(
-        node, endpoint, key, node.getConfig().requestTimeout().toNanos(), traceContext, responder);
+        node,
+        endpoint,
+        key,
+        node.getConfig().requestTimeout().toNanos(),
+        traceContext,
+        ClientOptions.DEFAULT,
+        responder);
   }
 
-  /** Like the above, with a timeout that may be shorter than {@code request_timeout}. */
+  /** Like the above, for a client with its own timeout. {@code hasCancelled} is thread-safe. */
   public static void fetchOutcome(
       ServiceNode node,
       HostedEndpoint endpoint,
       CallKey key,
       long timeoutNs,
       @Nullable String traceContext,
+      BooleanSupplier hasCancelled,
       BiConsumer<Outcome, String> responder) {
-    fetchOutcome(node, endpoint, key, timeoutNs, traceContext, ClientOptions.DEFAULT, responder);
+    var options = new ClientOptions(/* criticality= */ null, hasCancelled);
+    fetchOutcome(node, endpoint, key, timeoutNs, traceContext, options, responder);
   }
 
   /** Like the above, with what admission should know about the client. */

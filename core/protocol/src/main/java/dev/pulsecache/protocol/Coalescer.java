@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,12 @@ public final class Coalescer<R> {
     /** Returns at least one read. The execution should last until the latest of their deadlines. */
     public List<R> getReads() {
       return reads;
+    }
+
+    /** Returns whether every read that may use the outcome, late ones included, is abandoned. */
+    public boolean isAbandoned(Predicate<R> isReadAbandoned) {
+      return reads.stream().allMatch(isReadAbandoned)
+          && (group == null || group.lateReads.stream().allMatch(isReadAbandoned));
     }
   }
 

@@ -32,6 +32,9 @@ public sealed interface Frame {
     }
   }
 
+  /** Holder to grantor: nothing awaits this read any more. It still gets its one response. */
+  record Cancel(long requestId) implements Frame {}
+
   /** Grantor to holder: the answer to a {@link Request}. */
   sealed interface Response extends Frame {
     long UNKNOWN_SERVICE_TIME = -1;

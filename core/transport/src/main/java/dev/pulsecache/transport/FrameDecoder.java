@@ -100,6 +100,7 @@ final class FrameDecoder {
           new Frame.Fence(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
       case FrameHeader.FENCE_ACK ->
           new Frame.FenceAck(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
+      case FrameHeader.CANCEL -> new Frame.Cancel(input.readLong());
       case FrameHeader.GO_AWAY -> new Frame.GoAway();
       case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
       case FrameHeader.END_LEASE -> new Frame.EndLease();

@@ -103,6 +103,8 @@ final class FrameEncoder {
               .writeInt(FrameHeader.encode(FrameHeader.FENCE_ACK, Long.BYTES + 1))
               .writeLong(fenceId)
               .writeByte(height);
+      case Frame.Cancel(long requestId) ->
+          output.writeInt(FrameHeader.encode(FrameHeader.CANCEL, Long.BYTES)).writeLong(requestId);
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
       case Frame.Congestion(long requestId, int sourceId) ->
           output

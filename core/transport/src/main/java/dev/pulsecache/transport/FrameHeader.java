@@ -30,6 +30,7 @@ final class FrameHeader {
   static final int TIMESTAMP = 28;
   static final int CLUSTER_VERSION = 29;
   static final int SHARD_OUTAGE = 30;
+  static final int CANCEL = 31;
   static final int WITNESS = 40;
   static final int EXIT_QUERY = 41;
   static final int EXIT_NOTICE = 42;

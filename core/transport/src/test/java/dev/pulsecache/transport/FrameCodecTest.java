@@ -76,6 +76,7 @@ class FrameCodecTest {
           new Frame.FenceAck(3, 16),
           new Frame.ShardOutage(Frame.ShardOutage.NONE),
           new Frame.Congestion(7, -3),
+          new Frame.Cancel(7),
           new Frame.ClockSample(-42),
           new Frame.Lease(
               2_000_000_000L,

@@ -58,6 +58,10 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
   @GuardedBy("this")
   private int requestedCount;
 
+  /** Null until the request has been passed to the node. */
+  @GuardedBy("this")
+  private @Nullable Runnable readCanceller;
+
   /** A response that waits for {@link #request}. */
   @GuardedBy("this")
   private @Nullable UnaryResponse pendingResponse;
@@ -177,6 +181,12 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
       callback.run();
       return;
     }
+    synchronized (this) {
+      readCanceller = () -> caller.cancelRead(future);
+      if (hasOutcome) {
+        readCanceller.run();
+      }
+    }
     // A blocking stub's executor would resume the handler on a worker thread instead of the loop.
     boolean resumesHandler = run != null && run.isHandlerThread() && options.getExecutor() != null;
     Runnable completion =
@@ -218,6 +228,11 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
   private void failCall(Status status) {
     if (!claimOutcome()) {
       return;
+    }
+    synchronized (this) {
+      if (readCanceller != null) {
+        readCanceller.run();
+      }
     }
     if (run != null) {
       run.markUnsaved(UnsavedReason.ERROR, "A call failed with " + status.getCode() + ".");

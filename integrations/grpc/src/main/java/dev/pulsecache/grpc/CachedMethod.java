@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The handler of a cacheable method's endpoint. It runs the method with its interceptors, as a
- * checked run whose {@link Context} has only the deadline. Thread-safe.
+ * checked run whose {@link Context} has only the deadline and the cancellation. Thread-safe.
  */
 final class CachedMethod {
   private static final Logger logger = LoggerFactory.getLogger(CachedMethod.class);
@@ -82,7 +82,12 @@ final class CachedMethod {
     long timeoutNs = context.getDeadlineNs() - NodeOptions.DEFAULT.clock().getMonotonicNs();
     try (Context.CancellableContext callContext =
         Context.ROOT.withDeadlineAfter(timeoutNs, TimeUnit.NANOSECONDS, DEADLINE_TIMER)) {
+      // The context's listeners are the application's code.
+      context.whenCancelled(() -> Thread.startVirtualThread(() -> callContext.cancel(null)));
       callContext.run(() -> run.runChecked(() -> response.complete(call.invokeMethod())));
+      if (callContext.isCancelled()) { // The method may have seen that, also at its deadline.
+        context.markUnsaved(UnsavedReason.ERROR);
+      }
     } finally {
       run.finish();
     }

@@ -87,6 +87,7 @@ final class EntryListener extends ServerCall.Listener<ByteBuffer> implements Grp
         endpointName,
         encoded,
         deadline == null ? Long.MAX_VALUE : deadline.timeRemaining(TimeUnit.NANOSECONDS),
+        context::isCancelled,
         this);
   }
 

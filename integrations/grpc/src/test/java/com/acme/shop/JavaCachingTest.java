@@ -79,6 +79,11 @@ class JavaCachingTest {
   }
 
   @Test
+  void permitsCheckOfCancellation() {
+    assertThat(fetchUntilHit(catalog, "cancellation/").getProduct().getId()).isEqualTo("false");
+  }
+
+  @Test
   void permitsGeneratedCode() {
     assertThat(fetchUntilHit(catalog, "fields/a").getProduct().getId()).isEqualTo("aNZ1");
   }

@@ -101,6 +101,8 @@ final class ScriptedCatalog extends CatalogGrpc.CatalogImplBase {
       case "clock" -> Product.newBuilder().setCents(System.nanoTime()).build();
       case "field" -> Product.newBuilder().setCents(mutableCents++).build();
       case "builder" -> SHARED_BUILDER.build();
+      case "cancellation" ->
+          Product.newBuilder().setId("" + Context.current().isCancelled()).build();
       case "deadline" -> Product.newBuilder().setId("" + Context.current().getDeadline()).build();
       default -> throw Status.INVALID_ARGUMENT.asRuntimeException();
     };

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.pulsecache.config.Address;
 import dev.pulsecache.store.StoreCluster;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -26,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +164,47 @@ class TransparencyTest {
     byCall.call.cancel("not needed", null);
     assertThat(byContext.status.join().getCode()).isEqualTo(Status.Code.CANCELLED);
     assertThat(byCall.status.join().getDescription()).isEqualTo("not needed");
+  }
+
+  @ParameterizedTest
+  @FieldSource("routes")
+  void passesCancellationToServer(Route route) throws Exception {
+    route.server.waitingCalls.clear();
+    Exchange exchange = startCall(route.channel, "wait/awaited " + route);
+    Context serverContext = takeContext(route.server);
+    exchange.call.cancel("not needed", null);
+    awaitCancellation(serverContext);
+  }
+
+  @Test
+  void passesCancellationDownChain() throws Exception {
+    cluster.catalog.waitingCalls.clear();
+    for (Address entry : List.of(cluster.frontAddress, cluster.sidecarAddress)) {
+      Exchange exchange = startCall(cluster.connect(entry), "call/wait/below " + entry);
+      Context serverContext = takeContext(cluster.catalog);
+      exchange.call.cancel("not needed", null);
+      awaitCancellation(serverContext);
+    }
+  }
+
+  private static Exchange startCall(Channel channel, String id) {
+    return new Exchange(channel, createRequest(id), new Metadata(), CallOptions.DEFAULT);
+  }
+
+  /** Skips the calls of other tests, which have shorter deadlines or none. */
+  private static Context takeContext(ScriptedCatalog server) throws InterruptedException {
+    Context context = server.waitingCalls.take();
+    Deadline deadline = context.getDeadline();
+    return deadline != null && deadline.timeRemaining(TimeUnit.SECONDS) > 10
+        ? context
+        : takeContext(server);
+  }
+
+  private static void awaitCancellation(Context serverContext) throws Exception {
+    StoreCluster.waitUntil(serverContext::isCancelled);
+    assertThat(Contexts.statusFromCancelled(serverContext).getCode())
+        .isEqualTo(Status.Code.CANCELLED);
+    assertThat(serverContext.getDeadline().isExpired()).isFalse();
   }
 
   @ParameterizedTest

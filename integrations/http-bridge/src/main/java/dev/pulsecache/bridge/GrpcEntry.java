@@ -10,6 +10,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.WireLimits;
+import java.util.function.BooleanSupplier;
 
 /**
  * Passes the cacheable call of a client outside the cluster to the entry point of HTTP requests,
@@ -37,6 +38,7 @@ public final class GrpcEntry {
       String endpointName,
       TracedRequest request,
       long clientTimeoutNs,
+      BooleanSupplier hasCancelled,
       Responder responder) {
     byte[] argument = HttpMessage.CODEC.encode(request.message());
     if (argument.length > WireLimits.MAX_PAYLOAD_BYTES) {
@@ -49,6 +51,7 @@ public final class GrpcEntry {
         new CallKey(endpointName, argument),
         Math.clamp(clientTimeoutNs, 1, node.getConfig().requestTimeout().toNanos()),
         request.traceContext(),
+        hasCancelled,
         (outcome, cacheStatus) -> {
           if (outcome.status() == Status.OK) {
             responder.handleResponse(HttpMessage.CODEC.decode(outcome.body()), cacheStatus);

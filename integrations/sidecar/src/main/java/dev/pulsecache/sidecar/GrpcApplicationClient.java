@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Sends the calls of cacheable methods to a gRPC application. Confined to the event loop. */
 final class GrpcApplicationClient implements ApplicationConnections {
@@ -45,20 +46,24 @@ final class GrpcApplicationClient implements ApplicationConnections {
     this.pingTimeoutNs = pingTimeout.toNanos();
   }
 
-  /** The result fails with a {@link ServiceException}. */
-  CompletableFuture<Response> sendCall(HttpMessage request, String token, long timeoutNs) {
+  /**
+   * The result fails with a {@link ServiceException}. {@code whenCancelled} gets the task that
+   * cancels the call.
+   */
+  CompletableFuture<Response> sendCall(
+      HttpMessage request, String token, long timeoutNs, Consumer<Runnable> whenCancelled) {
     long deadlineNs = System.nanoTime() + timeoutNs;
     // The application may have closed an idle connection while the call was on its way.
-    return sendAttempt(request, token, deadlineNs)
+    return sendAttempt(request, token, deadlineNs, whenCancelled)
         .exceptionallyCompose(
             failure ->
                 failure instanceof ApplicationDownException
-                    ? sendAttempt(request, token, deadlineNs)
+                    ? sendAttempt(request, token, deadlineNs, whenCancelled)
                     : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Response> sendAttempt(
-      HttpMessage request, String token, long deadlineNs) {
+      HttpMessage request, String token, long deadlineNs, Consumer<Runnable> whenCancelled) {
     long nowNs = System.nanoTime();
     if (pendingCallCount++ == 0) {
       lastProgressNs = nowNs;
@@ -71,6 +76,10 @@ final class GrpcApplicationClient implements ApplicationConnections {
         ByteBuffer.wrap(HttpMessage.CODEC.encode(request)).position(request.getBodyOffset());
     CompletableFuture<Response> response =
         ResponseReader.sendRequest(connection, responseBudget, headers, body);
+    whenCancelled.accept(
+        () ->
+            response.completeExceptionally(
+                new ServiceException(ServiceException.Kind.UNAVAILABLE, "the call was cancelled")));
     IoLoop.Timer timer =
         loop.schedule(
             () ->
@@ -108,7 +117,8 @@ final class GrpcApplicationClient implements ApplicationConnections {
 
   @Override
   public CompletableFuture<Boolean> sendPing() {
-    return sendAttempt(PING, ContextResolver.DETACHED_TOKEN, System.nanoTime() + pingTimeoutNs)
+    return sendAttempt(
+            PING, ContextResolver.DETACHED_TOKEN, System.nanoTime() + pingTimeoutNs, _ -> {})
         .handle(
             (_, failure) ->
                 !(failure instanceof ServiceException e

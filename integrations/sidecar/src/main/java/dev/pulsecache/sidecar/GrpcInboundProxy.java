@@ -86,7 +86,11 @@ final class GrpcInboundProxy {
       Response response =
           contexts
               .awaitResponse(
-                  loop, context, token -> application.sendCall(request, token, timeoutNs))
+                  loop,
+                  context,
+                  token ->
+                      application.sendCall(
+                          request, token, timeoutNs, handlerContext::whenCancelled))
               .join();
       UnsavedReason reason = GrpcMessages.findUnsavedReason(response.fields());
       if (reason == null) {
@@ -128,6 +132,7 @@ final class GrpcInboundProxy {
                 requireNonNull(endpointNamesByMethod.get(call.getFullMethodName())),
                 request,
                 timeoutNs,
+                call::isClosed,
                 responder),
         responder::bypassCache);
   }

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the application's gRPC calls, whose authority names a service. A listed method goes
@@ -58,7 +59,7 @@ final class GrpcOutboundProxy {
       return;
     }
     var operation = new Operation(call, context, /* hasToken= */ token != null);
-    call.setCloseListener(() -> operation.finish(/* isTracked= */ false));
+    call.setCloseListener(operation::handleClose);
     operation.start();
   }
 
@@ -72,6 +73,7 @@ final class GrpcOutboundProxy {
     private final boolean hasToken;
     private final String serviceName;
     private GrpcConfig callee = GrpcConfig.DEFAULT;
+    private @Nullable CallFuture<HttpMessage> pendingRead;
     private boolean isFinished;
 
     Operation(IncomingCall call, RequestContext context, boolean hasToken) {
@@ -105,6 +107,7 @@ final class GrpcOutboundProxy {
             CallFuture<HttpMessage> future =
                 context.handlerContext.callAsync(
                     endpoint, request.message(), Duration.ofNanos(timeoutNs));
+            pendingRead = future;
             context.handlerContext.whenDone(
                 future, () -> runStep(() -> handleResponse(future.join(), "")));
           });
@@ -156,8 +159,15 @@ final class GrpcOutboundProxy {
           loop, factory, InetSocketAddress.createUnresolved(address.host(), address.port()));
     }
 
+    void handleClose() {
+      if (!isFinished && pendingRead != null) {
+        context.handlerContext.cancelRead(pendingRead);
+      }
+      finish(/* isTracked= */ false);
+    }
+
     /** Only the first call has an effect. */
-    void finish(boolean isTracked) {
+    private void finish(boolean isTracked) {
       if (isFinished) {
         return;
       }

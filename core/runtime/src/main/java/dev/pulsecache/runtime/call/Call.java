@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import java.util.List;
@@ -37,8 +38,14 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Whether no result needs the response to be saved. Event loop only, once submitted. */
   boolean isSaveOptional;
 
-  /** Whether it was sent for a save, and is not coalesced with another call. Event loop only. */
-  boolean hasOwnExchange;
+  /** Null unless it was sent for a save, as the first call of that execution. Event loop only. */
+  Coalescer.@Nullable Execution<Call<?>> execution;
+
+  /** Null until it is sent, and if it shares the exchange of another call. Event loop only. */
+  @Nullable Exchange exchange;
+
+  /** See {@link Caller#cancelRead}. */
+  volatile boolean isCancelled;
 
   /** Runs when the outcome is set. Event loop only. */
   @Nullable Runnable completionTask;
@@ -144,7 +151,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       if (isSaveOptional) {
         callee.reuseFilter.observeOutcome(newOutcome);
       }
-      if (!hasOwnExchange) {
+      if (execution == null) {
         callee.counters.recordReuse(newOutcome);
       }
       if (span != null) {

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
@@ -62,6 +63,7 @@ public final class Caller {
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
   private final ExternalReadTracker externalReads = new ExternalReadTracker(this);
   private final DeadlineList deadlines = new DeadlineList();
+  private final CancellationMonitor cancellations = new CancellationMonitor();
   private final Coalescer<Call<?>> coalescer;
   private final RandomGenerator random;
   private final RetryBudget retryBudget;
@@ -163,6 +165,10 @@ public final class Caller {
     return auditor;
   }
 
+  public CancellationMonitor getCancellations() {
+    return cancellations;
+  }
+
   public ExternalReadTracker getExternalReads() {
     return externalReads;
   }
@@ -183,6 +189,7 @@ public final class Caller {
     }
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
+    cancellations.tick();
     zoneHealth.tick(nowNs);
     for (int index = 0; index < activeConnections.size(); index++) {
       activeConnections.get(index).tick(nowNs);
@@ -224,7 +231,26 @@ public final class Caller {
   }
 
   private void sendUncoalesced(Call<?> call, RequestKind kind, Consumer<Outcome> responder) {
-    startExchange(new Exchange(call, kind, call.getDeadlineNs(), responder));
+    call.exchange = new Exchange(call, kind, call.getDeadlineNs(), responder);
+    startExchange(call.exchange);
+  }
+
+  /** Cancels the exchange of a read of a service, once no other call awaits it. Thread-safe. */
+  public void cancelRead(CallFuture<?> future) {
+    if (future instanceof Call<?> call && call.kind != RequestKind.WRITE) {
+      call.isCancelled = true;
+      cancellations.addCandidate(() -> tryCancelExchange(call));
+    }
+  }
+
+  private static boolean tryCancelExchange(Call<?> call) {
+    Exchange exchange = call.exchange;
+    if (exchange == null || exchange.isDone()) {
+      return call.isDone();
+    }
+    Coalescer.Execution<Call<?>> execution = call.execution;
+    return (execution == null || execution.isAbandoned(read -> read.isCancelled || read.isDone()))
+        && exchange.tryCancel();
   }
 
   /**
@@ -283,13 +309,15 @@ public final class Caller {
         return;
       }
       List<Call<?>> calls = execution.getReads();
-      calls.getFirst().hasOwnExchange = true;
-      startExchange(
+      Call<?> first = calls.getFirst();
+      first.execution = execution;
+      first.exchange =
           new Exchange(
-              calls.getFirst(),
+              first,
               RequestKind.READ,
               DeadlineList.getLatestDeadlineNs(calls),
-              outcome -> coalescer.complete(execution, outcome)));
+              outcome -> coalescer.complete(execution, outcome));
+      startExchange(first.exchange);
     }
 
     @Override

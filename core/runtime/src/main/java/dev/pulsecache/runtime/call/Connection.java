@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
@@ -218,6 +219,7 @@ final class Connection implements LinkListener {
       lastProgressNs = nowNs;
     }
     requestsById.put(++lastRequestId, new SentRequest(exchange, nowNs));
+    exchange.requestId = lastRequestId;
     link.send(
         new Frame.Request(
             lastRequestId,
@@ -230,6 +232,14 @@ final class Connection implements LinkListener {
       reportCongestion(exchange);
     }
     return true;
+  }
+
+  /** Returns false while the link's wire version is unknown. */
+  boolean trySendCancel(long requestId) {
+    if (link.wasEstablished() && link.getWireVersion() >= ClusterVersion.V2.getWireVersion()) {
+      link.send(new Frame.Cancel(requestId));
+    }
+    return link.wasEstablished();
   }
 
   private void sendUnsentWrites(long nowNs) {

@@ -14,6 +14,9 @@ final class Exchange implements Route.DeferredCall {
   final RequestKind kind;
   final @Nullable String traceContext;
 
+  /** The id of the newest attempt on its link. */
+  long requestId;
+
   private final Caller caller;
   private final long routingHash;
   private final Route route;
@@ -139,6 +142,15 @@ final class Exchange implements Route.DeferredCall {
       retryOrFail(
           route.handleLinkFailure(source.peer, wasSent), source.peer.createLinkFailure(reason));
     }
+  }
+
+  /** Ends a read that nothing awaits. Returns false if that must be tried again later. */
+  boolean tryCancel() {
+    if (connection != null && !connection.trySendCancel(requestId)) {
+      return false;
+    }
+    complete(Failures.CANCELLED);
+    return true;
   }
 
   boolean hasAlternative(Peer peer) {

@@ -28,6 +28,9 @@ public final class Failures {
 
   public static final Outcome TIMEOUT = create(Status.OUTCOME_UNKNOWN, "the deadline has passed");
 
+  /** Not a timeout, so admission does not take a cancellation for a sign of overload. */
+  public static final Outcome CANCELLED = create(Status.UNAVAILABLE, "the read was cancelled");
+
   private Failures() {}
 
   public static Outcome create(Status status, String message) {

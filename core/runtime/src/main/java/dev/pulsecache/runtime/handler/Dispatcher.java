@@ -273,6 +273,7 @@ public final class Dispatcher {
     startHandler(
         endpoint,
         frame.key(),
+        request,
         policy,
         isSaveRequested,
         (status, body, readSet) -> {
@@ -292,10 +293,11 @@ public final class Dispatcher {
   private void startHandler(
       HostedEndpoint endpoint,
       CallKey key,
+      @Nullable IncomingRequest request,
       CallPolicy policy,
       boolean isSaveRequested,
       HandlerRun.Listener listener) {
-    new HandlerRun(services, admission.runningHandlers, endpoint, key, policy, listener)
+    new HandlerRun(services, admission.runningHandlers, endpoint, key, request, policy, listener)
         .start(isSaveRequested);
   }
 
@@ -311,6 +313,7 @@ public final class Dispatcher {
     startHandler(
         endpoint,
         rerun.getKey(),
+        /* request= */ null,
         new CallPolicy(
             new ExecutionMode.EarlyCutoff(rerun), clock.getMonotonicNs() + RERUN_TIMEOUT_NS, null),
         true,
@@ -359,7 +362,7 @@ public final class Dispatcher {
 
     private void runHandler(Coalescer.Execution<IncomingRequest> execution) {
       List<IncomingRequest> requests = execution.getReads();
-      requests.getFirst().hasOwnRun = true;
+      requests.getFirst().execution = execution;
       startHandler(
           requests.getFirst(),
           DeadlineList.getLatestDeadlineNs(requests),

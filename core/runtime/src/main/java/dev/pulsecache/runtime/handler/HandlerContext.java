@@ -32,12 +32,18 @@ public final class HandlerContext implements IntegrationContext {
 
   private final HandlerServices services;
   private final CallScope scope;
+  private final @Nullable HandlerRun run;
   private volatile @Nullable Identity identity;
 
   /** One per run, because it checks the run's puts against its reads. */
   private final AtomicReference<@Nullable StoreWriter> store = new AtomicReference<>();
 
   HandlerContext(HandlerServices services, CallScope scope) {
+    this(services, scope, null);
+  }
+
+  HandlerContext(HandlerServices services, CallScope scope, @Nullable HandlerRun run) {
+    this.run = run;
     this.services = services;
     this.scope = scope;
   }
@@ -149,6 +155,18 @@ public final class HandlerContext implements IntegrationContext {
   @Override
   public void whenDone(CallFuture<?> future, Runnable task) {
     scope.whenDone(future, task);
+  }
+
+  @Override
+  public void cancelRead(CallFuture<?> future) {
+    services.caller().cancelRead(future);
+  }
+
+  @Override
+  public void whenCancelled(Runnable task) {
+    if (run != null) {
+      run.whenCancelled(task);
+    }
   }
 
   @Override

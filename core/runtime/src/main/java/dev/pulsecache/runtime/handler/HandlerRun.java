@@ -19,6 +19,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.CancellationMonitor;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
@@ -59,6 +60,11 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private final Clock clock;
   private final RunningHandlers runningHandlers;
   private final long deadlineNs;
+  private final CancellationMonitor cancellations;
+
+  /** The request for which the run was started. Null for a re-run. */
+  private final @Nullable IncomingRequest firstRequest;
+
   private final Listener listener;
   private final HandlerThread thread;
   private final CallScope scope;
@@ -74,6 +80,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   // Confined to the event loop.
   private boolean isOverdue;
+  private boolean isCancelled;
   private boolean isDone;
 
   HandlerRun(
@@ -81,6 +88,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       RunningHandlers runningHandlers,
       HostedEndpoint endpoint,
       CallKey key,
+      @Nullable IncomingRequest firstRequest,
       CallPolicy policy,
       Listener listener) {
     this.loop = services.loop();
@@ -89,12 +97,14 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     this.deadlineNs = policy.deadlineNs();
     this.endpoint = endpoint;
     this.key = key;
+    this.firstRequest = firstRequest;
+    this.cancellations = services.caller().getCancellations();
     this.listener = listener;
     this.thread =
         new HandlerThread(services.scheduler(), endpoint.schedule, endpoint.getName(), this);
     this.scope =
         new CallScope(services.caller(), thread, policy, endpoint.memoryShare.openAccount());
-    this.context = new HandlerContext(services, scope);
+    this.context = new HandlerContext(services, scope, this);
     this.code =
         policy.mode().cacheUse() != CacheUse.OFF
                 && endpoint.registration.handler() instanceof CheckedHandler<?, ?, ?> checked
@@ -142,8 +152,28 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     }
   }
 
+  /** Implements {@link HandlerContext#whenCancelled}. Thread-safe. */
+  void whenCancelled(Runnable task) {
+    if (firstRequest == null || endpoint.isWrite()) {
+      return;
+    }
+    cancellations.addCandidate(
+        () -> {
+          if (!isDone && (isCancelled || firstRequest.isRunAbandoned())) {
+            isCancelled = true;
+            task.run();
+          }
+          return isDone || isCancelled;
+        });
+  }
+
   private void finishRun(ReadSet readSet) {
     isDone = true;
+    if (isCancelled) { // The output may be partial.
+      status = Failures.CANCELLED.status();
+      body = Failures.CANCELLED.body();
+      readSet.markUnsaved(UnsavedReason.ERROR);
+    }
     scope.releaseMemory();
     runningHandlers.removeRun(this, isOverdue);
     listener.onFinished(status, requireNonNull(body), readSet);

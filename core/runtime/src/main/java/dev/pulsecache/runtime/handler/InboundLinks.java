@@ -11,6 +11,7 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.RetainedBodies;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Function;
@@ -58,6 +59,8 @@ public final class InboundLinks {
           } else {
             callerLink.sendResponse(request, answer);
           }
+        } else if (frame instanceof Frame.Cancel(long requestId)) {
+          callerLink.cancelRead(requestId);
         } else if (frame instanceof Frame.Ping) {
           link.send(new Frame.Pong());
         } else {
@@ -90,6 +93,8 @@ public final class InboundLinks {
 
   /** Answers the requests of one link. */
   final class CallerLink {
+    final Long2ObjectOpenHashMap<PeerRequest> pendingReadsById = new Long2ObjectOpenHashMap<>(1);
+
     private final Link link;
     private final GrantorLink protocolLink;
     private final ResponsePacer pacer;
@@ -98,6 +103,18 @@ public final class InboundLinks {
       this.link = link;
       this.protocolLink = protocolLink;
       this.pacer = new ResponsePacer(link, services.loop(), services.caller().getClock());
+    }
+
+    boolean isOpen() {
+      return link.isOpen();
+    }
+
+    /** The response may have crossed the cancellation. */
+    private void cancelRead(long requestId) {
+      PeerRequest read = pendingReadsById.get(requestId);
+      if (read != null) {
+        read.complete(Failures.CANCELLED);
+      }
     }
 
     long getLastWriteDelayNs() {

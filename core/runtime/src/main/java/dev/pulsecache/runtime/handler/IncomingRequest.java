@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.handler;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
@@ -25,8 +26,8 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   final Frame.Request frame;
   final long arrivalNs;
 
-  /** Whether a handler was started to save it, and it is not coalesced with another request. */
-  boolean hasOwnRun;
+  /** Null unless a handler was started to save it, and it is the first request of that run. */
+  Coalescer.@Nullable Execution<IncomingRequest> execution;
 
   private ResponseBudget.@Nullable Account account;
   private int reportedKindMask;
@@ -42,6 +43,22 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   void sendOutcome(Outcome outcome) {}
 
   void sendCongestionNotice(int sourceId) {}
+
+  /** Returns whether the sender can no longer receive the outcome. */
+  public boolean isAbandoned() {
+    return false;
+  }
+
+  /** Returns whether no request awaits the run that was started for this one. */
+  boolean isRunAbandoned() {
+    return execution == null
+        ? !isAwaited()
+        : execution.isAbandoned(request -> !request.isAwaited());
+  }
+
+  private boolean isAwaited() {
+    return !isDone && !isAbandoned();
+  }
 
   /** Counts the argument until {@link #finishWork}. Returns its refusal, or null. */
   @Nullable Outcome tryChargeMemory() {
@@ -95,7 +112,7 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     if (!isDone) {
       isDone = true;
       endpoint.recordMiss(outcome, arrivalNs);
-      if (!hasOwnRun) {
+      if (execution == null) {
         endpoint.counters.recordReuse(outcome);
       }
       if (isSaveOptional) {

@@ -21,6 +21,14 @@ final class PeerRequest extends IncomingRequest {
     super(endpoint, frame, arrivalNs);
     this.span = span;
     this.link = link;
+    if (!endpoint.isWrite()) {
+      link.pendingReadsById.put(frame.requestId(), this);
+    }
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return !link.isOpen();
   }
 
   @Override
@@ -33,6 +41,7 @@ final class PeerRequest extends IncomingRequest {
     if (span != null) {
       span.endWithOutcome(outcome, endpoint.isWrite());
     }
+    link.pendingReadsById.remove(frame.requestId());
     link.sendResponse(frame, outcome);
   }
 

@@ -35,6 +35,18 @@ public interface IntegrationContext extends WriteContext {
   /** Runs {@code task} once {@code future}, which is a single call, is done. Event loop only. */
   void whenDone(CallFuture<?> future, Runnable task);
 
+  /**
+   * Declares that nothing awaits {@code future}, which is a single read of a service. Once no other
+   * call shares its request, the callee is told, and the future fails.
+   */
+  void cancelRead(CallFuture<?> future);
+
+  /**
+   * Makes a read's run cancellable: once no request awaits it, {@code task} runs on the event loop,
+   * and the handler's output is discarded. Any other run continues, so that its result is saved.
+   */
+  void whenCancelled(Runnable task);
+
   /** Unparks the handler's thread without a hand-off. Event loop only. */
   void resumeHandler();
 

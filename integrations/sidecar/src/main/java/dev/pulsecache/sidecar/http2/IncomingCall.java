@@ -87,6 +87,11 @@ public final class IncomingCall extends StreamHandler {
     return (InetSocketAddress) stream.remoteAddress();
   }
 
+  /** Returns whether the stream has closed, for any reason. Thread-safe. */
+  public boolean isClosed() {
+    return stream.closeFuture().isDone();
+  }
+
   /** Sets what runs when the stream has closed, for any reason. */
   public void setCloseListener(Runnable listener) {
     closeListener = listener;
