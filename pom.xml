@@ -21,6 +21,7 @@
     <module>store/server</module>
     <module>integrations/http-bridge</module>
     <module>integrations/grpc</module>
+    <module>integrations/kubernetes</module>
     <module>integrations/postgres</module>
     <module>integrations/sidecar</module>
     <module>integrations/spring</module>
@@ -395,6 +396,7 @@
                         <include>dev.pulsecache:pulse-runtime</include>
                         <include>dev.pulsecache:pulse-http*</include>
                         <include>dev.pulsecache:pulse-grpc</include>
+                        <include>dev.pulsecache:pulse-kubernetes</include>
                         <include>dev.pulsecache:pulse-replication</include>
                         <include>dev.pulsecache:pulse-store*</include>
                         <include>dev.pulsecache:pulse-postgres*</include>

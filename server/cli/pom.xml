@@ -19,6 +19,12 @@
     </dependency>
     <dependency>
       <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-kubernetes</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -82,8 +82,8 @@ public record ClusterConfig(
   /**
    * Like {@link #getProcess}, for the process that this JVM runs.
    *
-   * @param zoneOption replaces {@link Zones#VARIABLE}. Either sets the zone of an instance of a DNS
-   *     service, and must agree with the file for a listed process.
+   * @param zoneOption replaces {@link Zones#VARIABLE}. Either sets the zone of an instance of a
+   *     discovered service, and must agree with the file for a listed process.
    */
   public ProcessConfig getOwnProcess(String id, @Nullable String zoneOption) {
     ProcessConfig process = getProcess(id);
@@ -91,7 +91,11 @@ public record ClusterConfig(
         zoneOption != null ? zoneOption : System.getenv().getOrDefault(Zones.VARIABLE, "");
     String source = zoneOption != null ? "--zone" : Zones.VARIABLE + " (or --zone)";
     boolean isListed = getProcesses().contains(process);
-    if (zone.equals(process.zone()) || (zone.isEmpty() && (isListed || zones.isEmpty()))) {
+    boolean discoversZone =
+        process instanceof InstanceConfig instance
+            && Objects.requireNonNull(services.get(instance.service())).isOnKubernetes();
+    if (zone.equals(process.zone())
+        || (zone.isEmpty() && (isListed || discoversZone || zones.isEmpty()))) {
       return process;
     }
     if (isListed || !(process instanceof InstanceConfig instance)) {
@@ -123,7 +127,8 @@ public record ClusterConfig(
 
   /**
    * Returns the listed process with this id. Failing that, an id of the form {@code SERVICE-SUFFIX}
-   * (a Kubernetes pod name) is an instance of that DNS service, and listens on every interface.
+   * (a Kubernetes pod name) is an instance of that discovered service, and listens on every
+   * interface.
    *
    * @throws InvalidInputException if there is no such process
    */
@@ -140,8 +145,8 @@ public record ClusterConfig(
                 service -> id.replace('_', '-').startsWith(service.name().replace('_', '-') + "-"))
             .max(Comparator.comparingInt(service -> service.name().length()))
             .orElse(null);
-    if (longestMatch != null && longestMatch.dns() != null) {
-      return longestMatch.dns().createInstance(id, longestMatch.name(), "0.0.0.0");
+    if (longestMatch != null && longestMatch.discovery() != null) {
+      return longestMatch.discovery().createInstance(id, longestMatch.name(), "0.0.0.0", null);
     }
     String knownIds =
         processes.stream()

@@ -91,7 +91,7 @@ public final class ClusterFile {
   public ClusterFile withProcesses(List<? extends ProcessConfig> processes) {
     Map<String, Object> services = copyMapping(document.get("services"));
     for (ServiceConfig service : config.services().values()) {
-      if (service.dns() == null) {
+      if (service.discovery() == null) {
         Map<String, Object> fields = copyMapping(services.get(service.name()));
         fields.remove("http_port");
         fields.put("instances", MembershipCodec.encodeInstances(service.name(), processes));

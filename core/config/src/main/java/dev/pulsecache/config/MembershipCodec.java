@@ -17,11 +17,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Decodes, validates and encodes the {@code services} and {@code store} of one cluster file. */
 final class MembershipCodec {
   static final String NAME_RULE = "a name of at most 128 ASCII letters, digits, \"_\" and \"-\"";
   private static final Pattern NAME = Pattern.compile("\\w[\\w-]{0,127}");
+  private static final Pattern KUBERNETES_NAME =
+      Pattern.compile("[a-z0-9]([-a-z0-9]{0,61}[a-z0-9])?");
   private static final int MAX_LOCAL_INSTANCE_COUNT = 10_000;
 
   private final SecurityConfig security;
@@ -166,15 +169,30 @@ final class MembershipCodec {
     boolean entry = node.get("entry").orDefault(false).asBoolean();
     YamlNode instancesNode = node.get("instances");
     YamlNode dnsNode = node.get("dns");
+    YamlNode kubernetesNode = node.get("kubernetes");
+    List<String> sourceFields =
+        Stream.of("instances", "dns", "kubernetes")
+            .filter(field -> node.get(field).isPresent())
+            .toList();
+    if (sourceFields.size() > 1) {
+      node.get(sourceFields.getFirst())
+          .reportError(
+              "expected either %s or %s, found both"
+                  .formatted(sourceFields.get(0), sourceFields.get(1)));
+    }
     int localInstanceCount = 0;
     int localHttpPort = 0;
     List<InstanceConfig> instances = List.of();
-    DnsConfig dns = null;
+    DiscoveryConfig discovery = null;
     if (dnsNode.isPresent()) {
-      if (instancesNode.isPresent()) {
-        instancesNode.reportError("expected either instances or dns, found both");
-      }
-      dns = decodeDns(entry, dnsNode);
+      var source = new DiscoveryConfig.DnsName(dnsNode.get("name").asString());
+      discovery = decodeDiscovery(source, entry, dnsNode);
+    } else if (kubernetesNode.isPresent()) {
+      var source =
+          new DiscoveryConfig.KubernetesService(
+              decodeKubernetesName(kubernetesNode.get("namespace")),
+              decodeKubernetesName(kubernetesNode.get("name")));
+      discovery = decodeDiscovery(source, entry, kubernetesNode);
     } else if (instancesNode.isList()) {
       instances = instancesNode.asList(instance -> decodeInstance(name, entry, instance));
     } else {
@@ -201,20 +219,30 @@ final class MembershipCodec {
         localInstanceCount,
         localHttpPort,
         instances,
-        dns,
+        discovery,
         sidecar.isPresent() ? SidecarConfig.decode(sidecar) : null,
         grpc.isPresent() ? GrpcConfig.decode(grpc) : null);
   }
 
-  private DnsConfig decodeDns(boolean entry, YamlNode node) {
-    var dns =
-        new DnsConfig(
-            node.get("name").asString(),
+  private DiscoveryConfig decodeDiscovery(
+      DiscoveryConfig.Source source, boolean entry, YamlNode node) {
+    var discovery =
+        new DiscoveryConfig(
+            source,
             node.get("link_port").asInt(1, Address.MAX_PORT),
             node.get("admin_port").asInt(1, Address.MAX_PORT),
             entry ? node.get("http_port").asInt(1, Address.MAX_PORT) : 0);
     checkTransportSecurity(node.get("name"), false);
-    return dns;
+    return discovery;
+  }
+
+  private static String decodeKubernetesName(YamlNode node) {
+    String name = node.asString();
+    if (!KUBERNETES_NAME.matcher(name).matches()) {
+      node.reportError(
+          "expected a Kubernetes name of at most 63 lowercase letters, digits and \"-\"");
+    }
+    return name;
   }
 
   private InstanceConfig decodeInstance(String service, boolean entry, YamlNode node) {

@@ -102,6 +102,25 @@ class ClusterFileTest {
   }
 
   @Test
+  void kubernetesServiceNeedsValidNamesAndNoOtherSource() {
+    String text =
+        """
+        security: {allow_plaintext: true}
+        zones: 3
+        services:
+          cart: {kubernetes: {namespace: shop, name: %s, link_port: 1, admin_port: 2}%s}
+        """;
+
+    ClusterConfig config = ClusterFile.parse(text.formatted("cart-members", "")).getConfig();
+
+    assertThat(config.getOwnProcess("cart-pod-5d8f", "").zone()).isNull();
+    assertThatThrownBy(() -> ClusterFile.parse(text.formatted("Cart", "")))
+        .hasMessageContaining("services.cart.kubernetes.name");
+    assertThatThrownBy(() -> ClusterFile.parse(text.formatted("cart", ", instances: 2")))
+        .hasMessageContaining("either instances or kubernetes");
+  }
+
+  @Test
   void writesTenThousandInstancesAndAbsolutePaths() throws IOException {
     Path source = directory.resolve("source.yaml");
     Files.writeString(

@@ -35,6 +35,7 @@ final class NodeMetrics {
   private final Meters meters;
   private final Set<CallCounters> knownCounters = new HashSet<>();
   private final Set<String> knownZones = new HashSet<>();
+  private boolean hasZoneGauge;
   private final List<LazyCounter> zeroCounters = new ArrayList<>();
 
   NodeMetrics(ServiceNode node, MeterRegistry registry) {
@@ -62,6 +63,11 @@ final class NodeMetrics {
 
   /** Registers the counters that have appeared. Calls must not overlap. */
   void refresh() {
+    String discoveredZone = node.membership.findDiscoveredZone();
+    if (discoveredZone != null && !hasZoneGauge) {
+      hasZoneGauge = true;
+      meters.addGauge("zone.info", () -> 1, "zone", discoveredZone);
+    }
     ZoneHealth zones = node.caller.getZoneHealth();
     for (String zone : zones.getZoneNames()) {
       if (knownZones.add(zone)) {

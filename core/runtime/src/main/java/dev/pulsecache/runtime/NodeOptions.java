@@ -2,7 +2,8 @@ package dev.pulsecache.runtime;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.runtime.admission.CompilerMonitor;
-import dev.pulsecache.runtime.routing.NameResolver;
+import dev.pulsecache.runtime.discovery.Discovery;
+import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.SystemClock;
 import dev.pulsecache.transport.Transport;
@@ -30,9 +31,9 @@ public record NodeOptions(
     ChannelFactory channelFactory,
     TransportFactory transportFactory,
     @Nullable Executor handlerCarrier,
-    NameResolver nameResolver,
+    MemberProvider memberProvider,
     BooleanSupplier isCompilerBusy) {
-  /** The system's clock and resolver, and plaintext on loopback. */
+  /** The system's clock and discovery, and plaintext on loopback. */
   public static final NodeOptions DEFAULT =
       new NodeOptions(
           SystemClock.INSTANCE,
@@ -40,7 +41,7 @@ public record NodeOptions(
           ChannelFactory.LOOPBACK,
           ChannelFactory.LOOPBACK,
           null,
-          NameResolver.SYSTEM,
+          Discovery.SYSTEM,
           () -> false);
 
   public NodeOptions withClock(Clock newClock) {
@@ -50,14 +51,14 @@ public record NodeOptions(
         channelFactory,
         transportFactory,
         handlerCarrier,
-        nameResolver,
+        memberProvider,
         isCompilerBusy);
   }
 
   /** Also makes {@code factory} the transport factory. */
   public NodeOptions withChannelFactory(ChannelFactory factory) {
     return new NodeOptions(
-        clock, random, factory, factory, handlerCarrier, nameResolver, isCompilerBusy);
+        clock, random, factory, factory, handlerCarrier, memberProvider, isCompilerBusy);
   }
 
   /** Applies {@code decorator} to each transport of the current transport factory. */
@@ -67,7 +68,7 @@ public record NodeOptions(
             decorator.apply(
                 transportFactory.createTransport(loop, clusterName, instanceId, settings));
     return new NodeOptions(
-        clock, random, channelFactory, factory, handlerCarrier, nameResolver, isCompilerBusy);
+        clock, random, channelFactory, factory, handlerCarrier, memberProvider, isCompilerBusy);
   }
 
   /** For the only node of its JVM. */
@@ -78,12 +79,12 @@ public record NodeOptions(
         channelFactory,
         transportFactory,
         handlerCarrier,
-        nameResolver,
+        memberProvider,
         new CompilerMonitor()::checkBusy);
   }
 
-  public NodeOptions withNameResolver(NameResolver resolver) {
+  public NodeOptions withMemberProvider(MemberProvider provider) {
     return new NodeOptions(
-        clock, random, channelFactory, transportFactory, handlerCarrier, resolver, isCompilerBusy);
+        clock, random, channelFactory, transportFactory, handlerCarrier, provider, isCompilerBusy);
   }
 }

@@ -42,7 +42,7 @@ final class Readiness {
     if (instance == null
         || service == null
         || !service.entry()
-        || (service.dns() == null && service.instances().size() < 2)) {
+        || (service.discovery() == null && service.instances().size() < 2)) {
       return null;
     }
     var created =

@@ -74,10 +74,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
    */
   private static final int MIN_SELECTIVE_ENTRY_INSTANCE_COUNT = 128;
 
-  /**
-   * An instance does not look up its own service, so admission assumes this size for a DNS name.
-   */
-  private static final int ASSUMED_DNS_INSTANCE_COUNT = 64;
+  /** The size that admission assumes for a service whose instances are not listed. */
+  private static final int ASSUMED_DISCOVERED_INSTANCE_COUNT = 64;
 
   final Transport transport;
   final CacheManager manager;
@@ -85,10 +83,10 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   final Caller caller;
   final Dispatcher dispatcher;
   final Readiness readiness;
+  final Membership membership;
 
   private final IoLoop loop;
   private final Clock clock;
-  private final Membership membership;
   private final Optional<NodeStore> store;
   private final HandlerServices services;
   private final InboundLinks inboundLinks;
@@ -121,7 +119,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
     this.caller = new Caller(transport, manager, clock, options.random());
     this.membership =
-        new Membership(loop, caller, instanceId, instance, options.nameResolver(), config);
+        new Membership(loop, caller, instanceId, instance, options.memberProvider(), config);
     this.store = STORE_FACTORY.map(factory -> factory.create(caller, clock, config.store()));
     this.services =
         new HandlerServices(
@@ -135,6 +133,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
     manager.setFailureListener(this::handleManagerFailure);
+    membership.trackOwnService();
   }
 
   private void handleManagerFailure(Throwable cause) {
@@ -173,9 +172,9 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     }
     if (service != null) {
       int instanceCount =
-          service.dns() == null
+          service.discovery() == null
               ? Math.max(1, service.instances().size())
-              : ASSUMED_DNS_INSTANCE_COUNT;
+              : ASSUMED_DISCOVERED_INSTANCE_COUNT;
       loop.execute(() -> node.dispatcher.getAdmissionController().setInstanceCount(instanceCount));
     }
     try {
@@ -413,7 +412,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Returns whether the node should get requests. */
   public boolean isReady() {
-    return isServing() && readiness.isInLoadBalancer();
+    return isServing() && membership.isLocated() && readiness.isInLoadBalancer();
   }
 
   boolean isServing() {

@@ -19,7 +19,9 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.discovery.Discovery;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
@@ -71,8 +73,10 @@ final class TestCluster implements AutoCloseable {
           + ThreadLocalRandom.current().nextInt(256)
           + ".";
   private final int port;
+  private boolean usesKubernetes;
   private @Nullable List<String> trustedCalls;
-  private NodeOptions options = NodeOptions.DEFAULT.withNameResolver(this::resolveName);
+  private NodeOptions options =
+      NodeOptions.DEFAULT.withMemberProvider(new Discovery(this::resolveName));
 
   TestCluster() {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -104,6 +108,16 @@ final class TestCluster implements AutoCloseable {
 
   void setClock(Clock clock) {
     options = options.withClock(clock);
+  }
+
+  /** Makes every service a Kubernetes Service, whose members come from {@code provider}. */
+  void useKubernetes(MemberProvider provider) {
+    options = options.withMemberProvider(provider);
+    usesKubernetes = true;
+  }
+
+  synchronized String getHost(String id) {
+    return hostsById.get(id);
   }
 
   void useDns(String service) {
@@ -274,7 +288,19 @@ final class TestCluster implements AutoCloseable {
                 service,
                 dnsServices.contains(service)
                     ? Map.of("dns", Map.of("name", service, "link_port", port, "admin_port", 1))
-                    : Map.of("instances", list)));
+                    : usesKubernetes
+                        ? Map.of(
+                            "kubernetes",
+                            Map.of(
+                                "namespace",
+                                "test",
+                                "name",
+                                service,
+                                "link_port",
+                                port,
+                                "admin_port",
+                                1))
+                        : Map.of("instances", list)));
     fields.put("services", services);
     return ClusterFile.of(fields).getConfig();
   }

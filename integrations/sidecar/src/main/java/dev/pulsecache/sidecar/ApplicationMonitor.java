@@ -68,7 +68,7 @@ final class ApplicationMonitor implements AutoCloseable {
 
   boolean hasOtherInstances(String serviceName) {
     ServiceConfig service = node.getConfig().services().get(serviceName);
-    return service != null && (service.dns() != null || service.instances().size() > 1);
+    return service != null && (service.discovery() != null || service.instances().size() > 1);
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.runtime.discovery.Discovery;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -105,7 +106,7 @@ abstract class AdminCommand implements Callable<Integer> {
     List<InstanceConfig> instances = new ArrayList<>();
     for (ServiceConfig service : config.services().values()) {
       if (serviceName.isEmpty() || serviceName.equals(service.name())) {
-        instances.addAll(service.resolveInstances());
+        instances.addAll(Discovery.SYSTEM.resolveInstances(service));
       }
     }
     if (instances.isEmpty()) {

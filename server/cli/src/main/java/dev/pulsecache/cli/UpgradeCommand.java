@@ -11,6 +11,7 @@ import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.VersionRoutes;
 import dev.pulsecache.http.VersionRoutes.Report;
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.runtime.discovery.Discovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ final class UpgradeCommand {
     boolean hasCounts = config.store().shardCount() > config.store().shards().size();
     for (var service : config.services().values()) {
       hasCounts |= service.localInstanceCount() > 0;
-      processes.addAll(service.resolveInstances());
+      processes.addAll(Discovery.SYSTEM.resolveInstances(service));
     }
     if (hasCounts || processes.isEmpty()) {
       throw new InvalidInputException(

@@ -77,7 +77,7 @@ final class ZoneCommand {
                 .formatted(config.name(), zone, config.zones().names()));
       }
       config.services().values().stream()
-          .filter(service -> service.dns() != null)
+          .filter(service -> service.discovery() != null)
           .forEach(
               service ->
                   System.err.printf(

@@ -2,6 +2,7 @@ package dev.pulsecache.inmemory;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.discovery.Discovery;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
@@ -95,7 +96,7 @@ public final class InMemoryProcess implements Clock, TransportFactory {
         ChannelFactory.LOOPBACK,
         this,
         this::executeSlice,
-        name -> List.of(InetAddress.ofLiteral(name)),
+        new Discovery(name -> List.of(InetAddress.ofLiteral(name))),
         () -> false);
   }
 

@@ -2,46 +2,46 @@ package dev.pulsecache.runtime.routing;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.config.DnsConfig;
+import dev.pulsecache.config.DiscoveryConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Router;
-import dev.pulsecache.transport.GuardedTask;
+import dev.pulsecache.runtime.integration.MemberProvider;
+import dev.pulsecache.runtime.integration.MemberProvider.Member;
 import dev.pulsecache.transport.IoLoop;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each service's router in step with the cluster file and with DNS. Thread-safe. A service is
- * tracked from this instance's first call to it. Views need not agree between instances, because
- * any instance may execute any call.
+ * Keeps each service's router in step with the cluster file and with the {@link MemberProvider}.
+ * Thread-safe. A service is tracked from this instance's first call to it. An instance on
+ * Kubernetes also tracks its own service, whose list has its zone. Views need not agree between
+ * instances, because any instance may execute any call.
  */
 public final class Membership implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(Membership.class);
-  private static final Duration DNS_INTERVAL = Duration.ofSeconds(1);
-
-  /** A name server that is starting may briefly deny a name, which must not stop all traffic. */
-  private static final int EMPTY_LOOKUPS_BEFORE_REMOVAL = 5;
-
   private final IoLoop loop;
   private final Caller caller;
   private final String instanceId;
   private final @Nullable InstanceConfig ownInstance;
-  private final NameResolver resolver;
+  private final MemberProvider provider;
   private final Map<String, ServiceRouter> routers = new ConcurrentHashMap<>();
-  private final Map<String, Thread> dnsThreads = new ConcurrentHashMap<>();
+
+  /** By service. Its monitor guards it, so that no watch starts after {@link #close}. */
+  private final Map<String, MemberWatch> watches = new HashMap<>();
+
   private volatile ClusterConfig config;
+  private volatile boolean hasOwnMembers;
   private volatile boolean isClosed;
+
+  /** What the latest list of the own service says, if that has this instance's zone. */
+  private volatile @Nullable CallerLocation discoveredLocation;
 
   /** {@code ownInstance} is null for a client, which belongs to no service and has no zone. */
   public Membership(
@@ -49,14 +49,38 @@ public final class Membership implements AutoCloseable {
       Caller caller,
       String instanceId,
       @Nullable InstanceConfig ownInstance,
-      NameResolver resolver,
+      MemberProvider provider,
       ClusterConfig config) {
     this.loop = loop;
     this.caller = caller;
     this.instanceId = instanceId;
     this.ownInstance = ownInstance;
-    this.resolver = resolver;
+    this.provider = provider;
     this.config = config;
+  }
+
+  /** Starts to track the own service, if that is on Kubernetes. Throws if it has no provider. */
+  public void trackOwnService() {
+    ServiceConfig service = findOwnService();
+    if (service != null && service.isOnKubernetes()) {
+      var _ = updateWatch(service.name());
+    }
+  }
+
+  /** Returns false while an instance on Kubernetes has never had a list, and so can call no one. */
+  public boolean isLocated() {
+    ServiceConfig service = findOwnService();
+    return hasOwnMembers || service == null || !service.isOnKubernetes();
+  }
+
+  /** Returns this instance's zone if only the provider states it, and otherwise null. */
+  public @Nullable String findDiscoveredZone() {
+    CallerLocation location = discoveredLocation;
+    return location == null || getZone() != null ? null : location.zone();
+  }
+
+  private @Nullable ServiceConfig findOwnService() {
+    return ownInstance == null ? null : config.services().get(ownInstance.service());
   }
 
   /** Returns the router of {@code service}. Its calls wait for the first lookup. */
@@ -84,27 +108,98 @@ public final class Membership implements AutoCloseable {
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     loop.execute(() -> routers.forEach(this::updateRouter));
+    loop.execute(this::trackOwnService);
   }
 
   private void updateRouter(String service, ServiceRouter router) {
-    ServiceConfig serviceConfig = config.services().get(service);
-    if (serviceConfig != null && serviceConfig.dns() != null) {
-      dnsThreads.computeIfAbsent(
-          service,
-          _ ->
-              GuardedTask.startPolling(
-                  "pulse-dns-" + service,
-                  new DnsPoll(service, router),
-                  DNS_INTERVAL,
-                  () -> isClosed));
+    MemberWatch watch = updateWatch(service);
+    if (watch == null) {
+      ServiceConfig serviceConfig = config.services().get(service);
+      List<InstanceConfig> instances =
+          serviceConfig == null ? List.of() : serviceConfig.instances();
+      setPeers(router, instances.stream().map(this::createPeer).toList());
+      router.finishLookup();
+    } else if (watch.hasResult()) {
+      List<Member> members = watch.findMembers();
+      // A healthy instance disproves an empty list.
+      if (members != null && !(members.isEmpty() && hasHealthyMember(router))) {
+        setPeers(
+            router,
+            members.stream()
+                .filter(watch::isCallable)
+                .map(member -> createPeer(member, watch.discovery))
+                .sorted(Comparator.comparing(Peer::toString)) // All callers need the same order.
+                .toList());
+      }
+      router.finishLookup();
+    }
+  }
+
+  private void setPeers(ServiceRouter router, List<Peer> peers) {
+    router.setPeers(peers, config.routingSubsetSize(), getLocation());
+  }
+
+  private static boolean hasHealthyMember(ServiceRouter router) {
+    List<Peer> members = router.findMembers();
+    return members != null && members.stream().anyMatch(Peer::checkHealth);
+  }
+
+  /** Returns the watch that the cluster file asks for, if any, and ends one that it does not. */
+  private @Nullable MemberWatch updateWatch(String service) {
+    synchronized (watches) {
+      ServiceConfig serviceConfig = config.services().get(service);
+      DiscoveryConfig discovery = serviceConfig == null ? null : serviceConfig.discovery();
+      MemberWatch watch = watches.get(service);
+      if (watch != null && !watch.discovery.equals(discovery)) {
+        watch.close();
+        watches.remove(service);
+      }
+      return discovery == null || isClosed
+          ? null
+          : watches.computeIfAbsent(
+              service,
+              _ ->
+                  new MemberWatch(loop, provider, service, discovery, () -> handleChange(service)));
+    }
+  }
+
+  private void handleChange(String service) {
+    MemberWatch watch = updateWatch(service);
+    if (watch == null) {
       return;
     }
-    List<InstanceConfig> instances = serviceConfig == null ? List.of() : serviceConfig.instances();
-    router.setPeers(
-        instances.stream().map(this::createPeer).toList(),
-        config.routingSubsetSize(),
-        getLocation());
-    router.finishLookup();
+    CallerLocation previousLocation = discoveredLocation;
+    List<Member> members = watch.findMembers();
+    if (members != null && ownInstance != null && ownInstance.service().equals(service)) {
+      updateLocation(members);
+    }
+    boolean hasMoved = !Objects.equals(previousLocation, discoveredLocation);
+    routers.forEach(
+        (name, router) -> {
+          if (hasMoved || name.equals(service)) {
+            updateRouter(name, router);
+          }
+        });
+  }
+
+  /** A list without this instance changes nothing. */
+  private void updateLocation(List<Member> ownMembers) {
+    for (Member member : ownMembers) {
+      if (instanceId.equals(member.id()) && member.zone() != null) {
+        long zoneCount =
+            ownMembers.stream().map(Member::zone).filter(Objects::nonNull).distinct().count();
+        discoveredLocation =
+            new CallerLocation(
+                Objects.requireNonNullElse(getZone(), member.zone()), (int) zoneCount);
+      }
+    }
+    hasOwnMembers = true;
+  }
+
+  private Peer createPeer(Member member, DiscoveryConfig discovery) {
+    var peer = new Peer(caller, new Address(member.host(), discovery.linkPort()), member.id());
+    peer.setZone(member.zone());
+    return peer;
   }
 
   private Peer createPeer(InstanceConfig instance) {
@@ -119,10 +214,14 @@ public final class Membership implements AutoCloseable {
   }
 
   private CallerLocation getLocation() {
+    CallerLocation discovered = discoveredLocation;
+    if (discovered != null) {
+      return discovered;
+    }
     if (ownInstance == null || ownInstance.zone() == null) {
       return CallerLocation.NO_ZONE;
     }
-    ServiceConfig service = config.services().get(ownInstance.service());
+    ServiceConfig service = findOwnService();
     long zoneCount =
         service == null || service.instances().isEmpty()
             ? config.zones().getCount()
@@ -130,73 +229,12 @@ public final class Membership implements AutoCloseable {
     return new CallerLocation(ownInstance.zone(), (int) Math.max(1, zoneCount));
   }
 
-  /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
-  private final class DnsPoll implements Runnable {
-    private final String service;
-    private final ServiceRouter router;
-    private boolean hasFailed;
-    private int emptyLookupCount;
-
-    DnsPoll(String service, ServiceRouter router) {
-      this.service = service;
-      this.router = router;
-    }
-
-    @Override
-    public void run() {
-      DnsConfig dns = findDnsConfig(service);
-      try {
-        if (dns != null) {
-          List<Peer> peers =
-              resolver.resolve(dns.name()).stream()
-                  .distinct()
-                  .map(
-                      host ->
-                          new Peer(
-                              caller, new Address(host.getHostAddress(), dns.linkPort()), null))
-                  .sorted(Comparator.comparing(Peer::toString)) // All callers need the same order.
-                  .toList();
-          emptyLookupCount = peers.isEmpty() ? emptyLookupCount + 1 : 0;
-          boolean isConfirmed =
-              !peers.isEmpty() || emptyLookupCount >= EMPTY_LOOKUPS_BEFORE_REMOVAL;
-          if (emptyLookupCount == 1) {
-            logger.warn("The name {} of service {} has no address", dns.name(), service);
-          }
-          loop.execute(
-              () -> {
-                if (isConfirmed
-                    && dns.equals(findDnsConfig(service))
-                    && !(peers.isEmpty() && hasHealthyMember())) {
-                  router.setPeers(peers, config.routingSubsetSize(), getLocation());
-                }
-              });
-        }
-        hasFailed = false;
-      } catch (IOException e) {
-        if (!hasFailed) {
-          logger.warn("Cannot resolve the instances of service {}: {}", service, e.getMessage());
-        }
-        hasFailed = true;
-      } finally {
-        loop.execute(router::finishLookup);
-      }
-    }
-
-    /** Such an instance disproves an answer without addresses. Event loop only. */
-    private boolean hasHealthyMember() {
-      List<Peer> members = router.findMembers();
-      return members != null && members.stream().anyMatch(Peer::checkHealth);
-    }
-  }
-
-  private @Nullable DnsConfig findDnsConfig(String service) {
-    ServiceConfig serviceConfig = config.services().get(service);
-    return serviceConfig == null ? null : serviceConfig.dns();
-  }
-
   @Override
   public void close() {
-    isClosed = true;
-    dnsThreads.values().forEach(LockSupport::unpark);
+    synchronized (watches) {
+      isClosed = true;
+      watches.values().forEach(MemberWatch::close);
+      watches.clear();
+    }
   }
 }

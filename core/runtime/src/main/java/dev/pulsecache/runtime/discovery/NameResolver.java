@@ -1,4 +1,4 @@
-package dev.pulsecache.runtime.routing;
+package dev.pulsecache.runtime.discovery;
 
 import dev.pulsecache.transport.SystemResolver;
 import java.io.IOException;

@@ -1,0 +1,2 @@
+/** Internal: finds the instances of services that the cluster file does not list. */
+package dev.pulsecache.runtime.discovery;

@@ -1,0 +1,124 @@
+package dev.pulsecache.runtime;
+
+import static dev.pulsecache.runtime.TestCluster.waitUntil;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.runtime.integration.MemberProvider.Listener;
+import dev.pulsecache.runtime.integration.MemberProvider.Member;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a node does with the lists of a provider that knows ids, zones and readiness. */
+class DiscoveryTest {
+  @AutoClose private final TestCluster cluster = new TestCluster();
+  private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
+  private int nextKey;
+
+  @BeforeEach
+  void startInstances() {
+    cluster.useKubernetes(
+        (service, _, listener) -> {
+          listeners.put(service, listener);
+          return () -> {};
+        });
+    cluster.addRead(FRONT, (context, key) -> context.call(LEAF, key));
+    cluster.addRead(LEAF, (_, key) -> key);
+    cluster.start("front-0", "leaf-0", "leaf-1");
+    cluster.addInstances("front-1");
+    listeners.remove("leaf"); // The instances of leaf watch it too.
+  }
+
+  @Test
+  void instanceIsReadyOnlyAfterTheFirstListOfItsService() {
+    listeners.get("front").handleFailure(new IOException("injected"));
+    awaitLoop();
+    assertThat(cluster.getNode("front-0").isReady()).isFalse();
+
+    publishMembers("front");
+
+    assertThat(cluster.getNode("front-0").isReady()).isTrue();
+  }
+
+  @Test
+  void callsStayInTheZoneThatTheOwnServiceReports() {
+    publishMembers(
+        "front", createMember("front-0", "west", true), createMember("front-1", "east", true));
+    publishFirstLeaves(createMember("leaf-0", "east", true), createMember("leaf-1", "west", true));
+
+    readNewKeys();
+
+    assertThat(cluster.getRunCount("leaf-0", LEAF)).isZero();
+  }
+
+  @Test
+  void memberGetsCallsFromItsFirstReadinessUntilItsRemoval() {
+    publishFirstLeaves(createMember("leaf-0", "east", true), createMember("leaf-1", "east", false));
+    readNewKeys();
+    assertThat(cluster.getRunCount("leaf-1", LEAF)).isZero();
+
+    publishMembers(
+        "leaf", createMember("leaf-0", "east", false), createMember("leaf-1", "east", true));
+    waitUntil(
+        () -> {
+          readNewKeys();
+          return cluster.getRunCount("leaf-1", LEAF) > 0;
+        });
+
+    long previousRunCount = cluster.getRunCount("leaf-0", LEAF);
+    readNewKeys();
+    assertThat(cluster.getRunCount("leaf-0", LEAF)).isGreaterThan(previousRunCount);
+  }
+
+  @Test
+  void unreadyMembersGetCallsIfNoneIsReady() {
+    publishFirstLeaves(createMember("leaf-0", "east", false));
+
+    readNewKeys();
+  }
+
+  @Test
+  void failureAndEmptyListKeepHealthyMembers() {
+    publishFirstLeaves(createMember("leaf-0", "east", true));
+
+    listeners.get("leaf").handleFailure(new IOException("injected"));
+    awaitLoop();
+    readNewKeys();
+
+    publishMembers("leaf");
+    readNewKeys();
+  }
+
+  private Member createMember(String id, String zone, boolean isReady) {
+    return new Member(id, cluster.getHost(id), zone, isReady);
+  }
+
+  /** The first call starts the watch, and waits for its list. */
+  private void publishFirstLeaves(Member... members) {
+    var response = cluster.invoke(FRONT, -1);
+    waitUntil(() -> listeners.containsKey("leaf"));
+    publishMembers("leaf", members);
+    assertThat(TestCluster.decodeResponse(FRONT, response)).isEqualTo(-1);
+  }
+
+  private void publishMembers(String service, Member... members) {
+    listeners.get(service).handleMembers(List.of(members));
+    awaitLoop();
+  }
+
+  private void awaitLoop() {
+    cluster.getLoop("front-0").submit(() -> true).join();
+  }
+
+  private void readNewKeys() {
+    for (int endKey = nextKey + 50; nextKey < endKey; nextKey++) {
+      assertThat(cluster.call(FRONT, nextKey)).isEqualTo(nextKey);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Internal: membership from the EndpointSlices of Kubernetes. */
+package dev.pulsecache.kubernetes;
