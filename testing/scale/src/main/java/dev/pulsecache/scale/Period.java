@@ -13,6 +13,9 @@ final class Period {
   /** By "sender -> receiver", both services. */
   final Map<String, Long> frameCountsByEdge = new TreeMap<>();
 
+  /** The writes to other hosts, by the same edges. */
+  final Map<String, Long> packetCountsByEdge = new TreeMap<>();
+
   /** By "calling service -> endpoint". */
   final Map<String, Long> callCountsByEdge = new TreeMap<>();
 
@@ -21,6 +24,8 @@ final class Period {
   final Map<String, Long> busyNsByProcess = new TreeMap<>();
   final Map<String, Long> busyNsByZone = new TreeMap<>();
   final Map<String, Long> evictionCountsByService = new TreeMap<>();
+
+  final Map<String, ServiceUsage> usagesByService = new TreeMap<>();
 
   final Map<String, Long> busyNsPerCoreByHost = new TreeMap<>();
 
@@ -83,6 +88,7 @@ final class Period {
     traffic.callCountsByEndpoint.forEach(
         (endpoint, count) -> callCountsByEdge.merge(prefix + endpoint, count, Long::sum));
     traffic.addFrameCounts(frameCountsByType, frameCountsByEdge);
+    traffic.addPacketCounts(packetCountsByEdge);
   }
 
   double toRate(long count) {

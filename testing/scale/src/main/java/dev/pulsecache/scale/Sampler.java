@@ -58,6 +58,10 @@ final class Sampler {
       if (node.config.zone() != null) {
         period.busyNsByZone.merge(node.config.zone(), busyNs, Long::sum);
       }
+      period
+          .usagesByService
+          .computeIfAbsent(node.getServiceName(), _ -> new ServiceUsage())
+          .addSample(node.config.id(), busyNs, stats);
       period.handlerRunCount += handlerRunCount;
       period.evictionCountsByService.merge(node.getServiceName(), evictionCount, Long::sum);
       period.revokedResultCount += revokedCount;

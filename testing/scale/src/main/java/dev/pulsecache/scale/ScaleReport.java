@@ -43,25 +43,34 @@ record ScaleReport(
       Map<String, Double> framesPerRequestByType,
       Map<String, Double> framesPerRequestByEdge,
       Map<String, Double> remoteCallsPerRequestByEdge,
+      Map<String, Double> writesBetweenHostsPerRequestByEdge,
       Map<String, Long> linkCountByEdge,
+      Map<String, ServiceUsage.Totals> usageByService,
       Map<String, Double> evictionsPerRequestByService,
       Spread framesPerHostPerSecond,
       Spread writesToOtherHostsPerHostPerSecond,
       Spread packetsPerHostPerSecond,
       Map<String, Double> packetsPerSecondOfBusiestHosts,
+      Map<String, Double> utilizationOfBusiestHosts,
       Map<String, Double> coresOfBusiestProcesses) {
     static Breakdown summarize(Period period, Map<String, Long> linkCountsByEdge) {
       return new Breakdown(
           sortDescending(period.frameCountsByType, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.frameCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.callCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
+          sortDescending(period.packetCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(linkCountsByEdge, count -> count, Integer.MAX_VALUE),
+          ServiceUsage.summarize(period),
           sortDescending(
               period.evictionCountsByService, period::divideByRequests, Integer.MAX_VALUE),
           Spread.summarize(period, period.frameCountsByHost),
           Spread.summarize(period, period.packetCountsByHost),
           Spread.summarize(period, period.sentPacketCountsByHost),
           sortDescending(period.sentPacketCountsByHost, period::toRate, BUSIEST_PROCESS_COUNT),
+          sortDescending(
+              period.busyNsPerCoreByHost,
+              busyNs -> period.toRate(busyNs) / 1e9,
+              BUSIEST_PROCESS_COUNT),
           sortDescending(
               period.busyNsByProcess,
               busyNs -> period.toRate(busyNs) / 1e9,

@@ -19,6 +19,9 @@ final class TrafficCounters implements WriteObserver {
   /** By the index of the receiver's service, then by that of the frame type. */
   private final int[] frameCounts;
 
+  /** The writes to processes on other hosts, by the index of the receiver's service. */
+  private final int[] packetCounts;
+
   final Object2LongOpenHashMap<String> callCountsByEndpoint = new Object2LongOpenHashMap<>();
 
   /** The indexes of the processes that were sent a lease. */
@@ -44,6 +47,7 @@ final class TrafficCounters implements WriteObserver {
     this.sender = sender;
     this.cluster = cluster;
     this.frameCounts = new int[cluster.serviceNames.size() * FRAME_TYPES.size()];
+    this.packetCounts = new int[cluster.serviceNames.size()];
   }
 
   private static Stream<Class<?>> streamRecordTypes(Class<?> type) {
@@ -59,19 +63,32 @@ final class TrafficCounters implements WriteObserver {
       if (count > 0) {
         countsByType.merge(
             FRAME_TYPES.get(index % FRAME_TYPES.size()).getSimpleName(), count, Long::sum);
-        countsByEdge.merge(
-            sender.getServiceName() + " -> " + cluster.serviceNames.get(index / FRAME_TYPES.size()),
-            count,
-            Long::sum);
+        countsByEdge.merge(formatEdge(index / FRAME_TYPES.size()), count, Long::sum);
       }
     }
+  }
+
+  /** Adds the writes to other hosts to counts by the edges of {@link #addFrameCounts}. */
+  void addPacketCounts(Map<String, Long> countsByEdge) {
+    for (int index = 0; index < packetCounts.length; index++) {
+      if (packetCounts[index] > 0) {
+        countsByEdge.merge(formatEdge(index), (long) packetCounts[index], Long::sum);
+      }
+    }
+  }
+
+  private String formatEdge(int receiverServiceIndex) {
+    return sender.getServiceName() + " -> " + cluster.serviceNames.get(receiverServiceIndex);
   }
 
   @Override
   public void recordWrite(InMemoryProcess process, List<Frame> frames) {
     Node receiver = cluster.getNode(process);
     writeCount++;
-    packetCount += process.getHost().equals(sender.process.getHost()) ? 0 : 1;
+    if (!process.getHost().equals(sender.process.getHost())) {
+      packetCount++;
+      packetCounts[receiver.serviceIndex]++;
+    }
     frameCount += frames.size();
     String zone = sender.config.zone();
     if (zone != null && sender.store == null && receiver.store == null) {
@@ -109,6 +126,7 @@ final class TrafficCounters implements WriteObserver {
     serviceBytes = 0;
     crossZoneBytes = 0;
     Arrays.fill(frameCounts, 0);
+    Arrays.fill(packetCounts, 0);
     callCountsByEndpoint.clear();
     leaseReceivers.clear();
     frameCount = 0;
