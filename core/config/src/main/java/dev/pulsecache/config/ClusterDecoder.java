@@ -2,7 +2,6 @@ package dev.pulsecache.config;
 
 import dev.pulsecache.config.yaml.YamlNode;
 import dev.pulsecache.protocol.LeaseSettings;
-import dev.pulsecache.protocol.MemoryLimits;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -33,9 +32,10 @@ final class ClusterDecoder {
         root.get("audit_sample_rate").orDefault(0.001).asDouble(0, 1),
         root.get("early_cutoff").orDefault(true).asBoolean(),
         decodeLease(root.get("lease")),
-        new MemoryLimits(
-            decodeBudget(root.get("memory").get("results").orDefault("64MiB")),
-            decodeBudget(root.get("memory").get("dependencies").orDefault("32MiB"))),
+        MemoryPlan.resolveBudgets(
+            decodeBudget(root.get("memory").get("results")),
+            decodeBudget(root.get("memory").get("dependencies")),
+            Long.getLong(MemoryPlan.CACHE_BYTES_PROPERTY)),
         root.get("routing").get("subset_size").orDefault(256).asInt(1, 100_000),
         root.get("request_timeout").orDefault("5s").asDuration(),
         security,
@@ -96,7 +96,10 @@ final class ClusterDecoder {
         node.get("allow_plaintext").orDefault(false).asBoolean());
   }
 
-  private static long decodeBudget(YamlNode node) {
+  private static @Nullable Long decodeBudget(YamlNode node) {
+    if (!node.isPresent()) {
+      return null;
+    }
     long budgetBytes = node.asByteSize();
     if (budgetBytes < MIN_BUDGET_BYTES) {
       node.reportError("expected at least " + (MIN_BUDGET_BYTES >> 10) + "KiB");

@@ -1,5 +1,6 @@
 package dev.pulsecache.http;
 
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.http.server.ProblemException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +18,7 @@ final class DecodingLimit {
   private static final int BYTES_PER_PERMIT = 1024;
   private static final long WAIT_TIMEOUT_MS = 2000;
 
-  private static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long LIMIT_BYTES = HeapShare.HTTP_DECODING.getBytes();
   private static final Semaphore PERMITS =
       new Semaphore((int) (LIMIT_BYTES / BYTES_PER_PERMIT), /* fair= */ true);
 

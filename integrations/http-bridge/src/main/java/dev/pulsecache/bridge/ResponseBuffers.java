@@ -1,5 +1,6 @@
 package dev.pulsecache.bridge;
 
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.http.client.PooledRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -12,7 +13,7 @@ final class ResponseBuffers {
   /** Smaller bodies are neither counted nor delayed. */
   static final int MIN_BODY_BYTES = 64 << 10;
 
-  private final long limitBytes = Runtime.getRuntime().maxMemory() / 16;
+  private final long limitBytes = HeapShare.APPLICATION_RESPONSES.getBytes();
   private final SequencedMap<PooledRequest, Integer> bodySizes = new LinkedHashMap<>();
   private long usedBytes;
 

@@ -2,6 +2,7 @@ package dev.pulsecache.sidecar;
 
 import dev.pulsecache.bridge.ApplicationClient;
 import dev.pulsecache.bridge.Messages;
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.http.server.ByteBudget;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
@@ -27,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 /** Forwards requests to hosts outside the cluster, over HTTP or HTTPS. */
 final class ExternalClient {
   private static final long MAX_TOTAL_BYTES =
-      Math.max(ApplicationClient.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
+      Math.max(ApplicationClient.MAX_BODY_BYTES, HeapShare.EXTERNAL_RESPONSES.getBytes());
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
   private final ByteBudget budget = new ByteBudget();

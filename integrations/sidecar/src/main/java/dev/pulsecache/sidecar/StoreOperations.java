@@ -15,6 +15,7 @@ import dev.pulsecache.api.StoreReader;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
@@ -50,7 +51,8 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
 
   /** No handler run accounts for the memory of these scans, so few run at once. */
   private static final Semaphore DETACHED_SCAN_PERMITS =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 1024), /* fair= */ true);
+      new Semaphore(
+          Math.clamp(HeapShare.DETACHED_SCANS.getBytes() >> 27, 1, 1024), /* fair= */ true);
 
   private record JsonRow(List<Object> key, RawValue value) {}
 

@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.config.HeapShare;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -25,7 +26,7 @@ final class ConcurrencyLimitFilter implements Filter {
 
   static final int DEFAULT_LIMIT =
       Math.clamp(
-          Runtime.getRuntime().maxMemory() / 4 / BYTES_PER_REQUEST,
+          HeapShare.SERVLET_REQUESTS.getBytes() / BYTES_PER_REQUEST,
           MIN_DEFAULT_LIMIT,
           Integer.MAX_VALUE);
 

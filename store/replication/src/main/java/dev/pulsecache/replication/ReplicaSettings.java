@@ -1,5 +1,6 @@
 package dev.pulsecache.replication;
 
+import dev.pulsecache.config.HeapShare;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +31,7 @@ public record ReplicaSettings(
     @Nullable Path syncRecordFile) {
   public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(600);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 8 << 20;
-  public static final long DEFAULT_MAX_LOG_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  public static final long DEFAULT_MAX_LOG_HEAP_BYTES = HeapShare.STORE_LOG.getBytes();
 
   public ReplicaSettings {
     members = List.copyOf(members);

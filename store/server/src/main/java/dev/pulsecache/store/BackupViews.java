@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.store.client.KeyValue;
@@ -17,7 +18,7 @@ final class BackupViews implements BackupSource {
   private static final int TARGET_READ_BYTES = 256 << 10;
 
   /** The old values that the views keep for the rows that were written since they opened. */
-  private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 12;
+  private static final long MAX_RETAINED_BYTES = HeapShare.STORE_BACKUPS.getBytes();
 
   private final IoLoop loop;
   private final Clock clock;

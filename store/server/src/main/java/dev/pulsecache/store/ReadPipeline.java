@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.OriginManager;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadPipeline {
   /** Bounds the initial values that wait for backlogged links. */
-  private static final long MAX_HELD_VALUE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_HELD_VALUE_BYTES = HeapShare.STORE_READS.getBytes();
 
   private static final Outcome READ_SHED =
       Failures.create(Status.OVERLOADED, "the read waited too long in the shard's read queue");

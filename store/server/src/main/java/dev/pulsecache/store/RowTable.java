@@ -4,6 +4,7 @@ import static dev.pulsecache.store.StoredValues.unpackValue;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.internal.RowStamp;
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.store.client.KeyValue;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowTable {
   /** Reserves memory for the log since the last snapshot, the grants and the collector. */
-  static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  static final long MAX_HEAP_BYTES = HeapShare.STORE_ROWS.getBytes();
 
   static final long ROW_OVERHEAD_BYTES = 72;
 

@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.config.HeapShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteQueues {
   /** Large queued values occupy up to twice their length. The minimum admits the largest write. */
   static final long MAX_TOTAL_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 64 << 20);
+      Math.clamp(HeapShare.STORE_WRITES.getBytes(), 16 << 20, 64 << 20);
 
   /** A key whose barrier is stalled leaves capacity for the others. */
   static final long MAX_KEY_BYTES = MAX_TOTAL_BYTES / 4;

@@ -1,5 +1,6 @@
 package dev.pulsecache.http.server;
 
+import dev.pulsecache.config.HeapShare;
 import java.time.Duration;
 
 /**
@@ -18,24 +19,16 @@ public record HttpLimits(
   static final int MAX_HEADER_COUNT = 128;
 
   private static final int DEFAULT_BODY_BYTES = 4 << 20;
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** For the requests and responses of the reads that run ahead of an earlier request. */
-  static final long MAX_PIPELINED_BYTES = HEAP_BYTES / 8;
+  static final long MAX_PIPELINED_BYTES = HeapShare.HTTP_PIPELINING.getBytes();
+  static final long MAX_TOTAL_HEAD_BYTES = HeapShare.HTTP_HEADS.getBytes();
+  static final long MAX_BLOCKED_OUTPUT_BYTES = HeapShare.HTTP_BLOCKED_OUTPUT.getBytes();
 
-  /**
-   * For large request heads, and for the parser's buffer that each one leaves on its connection.
-   */
-  static final long MAX_TOTAL_HEAD_BYTES = HEAP_BYTES / 8;
-
-  /** For direct buffers, which the JVM limits to the size of the heap. */
-  static final long MAX_BLOCKED_OUTPUT_BYTES = HEAP_BYTES / 4;
-
-  /** Limits that scale with the heap: 1/16 of it for bodies, and one connection per 16 KiB. */
+  /** Limits that scale with the heap, with one connection per 16 KiB. */
   public static final HttpLimits DEFAULT =
       new HttpLimits(
           DEFAULT_BODY_BYTES,
-          Math.max(DEFAULT_BODY_BYTES, HEAP_BYTES / 16),
-          Math.clamp(HEAP_BYTES >> 14, 1024, 65_536),
+          Math.max(DEFAULT_BODY_BYTES, HeapShare.HTTP_BODIES.getBytes()),
+          Math.clamp(HeapShare.HTTP_CONNECTIONS.getBytes() >> 14, 1024, 65_536),
           Duration.ofSeconds(75));
 }

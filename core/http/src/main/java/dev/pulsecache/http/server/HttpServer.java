@@ -2,6 +2,7 @@ package dev.pulsecache.http.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
@@ -50,7 +51,7 @@ public final class HttpServer implements AutoCloseable {
       new BlockedConnections(HttpLimits.MAX_BLOCKED_OUTPUT_BYTES);
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final RetainedBodies responseBodies =
-      new RetainedBodies(Runtime.getRuntime().maxMemory() / 8);
+      new RetainedBodies(HeapShare.HTTP_RESPONSES.getBytes());
   private final Channel serverChannel;
 
   private volatile Runnable rejectionListener = () -> {};

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
@@ -35,7 +36,7 @@ public final class Admission {
   Admission(Collection<HostedEndpoint> endpoints, Clock clock) {
     this.endpoints = endpoints;
     this.clock = clock;
-    this.runningHandlers = new RunningHandlers(clock, Runtime.getRuntime().maxMemory());
+    this.runningHandlers = new RunningHandlers(clock, HeapShare.HANDLER_THREADS.getBytes());
     this.lastTickNs = clock.getMonotonicNs();
   }
 

@@ -1,6 +1,7 @@
 package dev.pulsecache.sidecar.http2;
 
 import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.http.server.ByteBudget;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 /** Collects a message on the heap, within the limit of a link and a budget of all such buffers. */
 final class BodyBuffer {
   private static final long MAX_TOTAL_BYTES =
-      Math.max(2L * ApplicationClient.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
+      Math.max(2L * ApplicationClient.MAX_BODY_BYTES, HeapShare.HTTP2_MESSAGES.getBytes());
   private static final int SMALL_BYTES = 64 << 10;
 
   private final ByteBudget budget;

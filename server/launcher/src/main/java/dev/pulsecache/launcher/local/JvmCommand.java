@@ -1,12 +1,8 @@
 package dev.pulsecache.launcher.local;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.determinism.ApplicationCode;
-import dev.pulsecache.protocol.MemoryLimits;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +14,6 @@ import java.util.stream.Stream;
  * journal/jvm-settings.md has the measurements.
  */
 public final class JvmCommand {
-  /** Heap for everything outside the budgets: requests in flight, stacks and application data. */
-  private static final long BASE_HEAP_BYTES = 256 << 20;
-
-  private static final long MIN_INITIAL_HEAP_BYTES = 32 << 20;
-  private static final long MAX_INITIAL_HEAP_BYTES = 256 << 20;
-
   private static final List<String> DEFAULT_OPTIONS =
       List.of(
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
@@ -84,10 +74,9 @@ public final class JvmCommand {
     command.addAll(NO_SPECULATION_OPTIONS);
     int coreCount = Runtime.getRuntime().availableProcessors();
     long processCount = Math.max(1, countProcessesOnHost(config, process));
-    boolean hasHeapLimit =
-        userOptions.stream().anyMatch(option -> option.matches("-Xmx.*|-XX:Max(HeapSize|RAM).*"));
-    long initialHeapBytes =
-        hasHeapLimit ? MIN_INITIAL_HEAP_BYTES : getInitialHeapBytes(config.memory(), processCount);
+    var heap =
+        HeapOptions.select(
+            config.memory(), process, userOptions, MachineMemory.read(), processCount);
     if (processCount > coreCount) {
       command.addAll(SHARED_CORE_OPTIONS);
       if (process.linkAddress().isLoopback()) {
@@ -97,11 +86,8 @@ public final class JvmCommand {
       }
     }
     command.addAll(
-        CollectorOptions.listOptions(userOptions, initialHeapBytes, coreCount, processCount));
-    // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
-    if (process instanceof InstanceConfig && !hasHeapLimit) {
-      command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
-    }
+        CollectorOptions.listOptions(userOptions, heap.initialBytes(), coreCount, processCount));
+    command.addAll(heap.limitOptions());
     command.addAll(userOptions);
     command.addAll(List.of("-cp", getClassPath(options), options.mainClassName()));
     command.addAll(List.of("--config", clusterFile.toString(), "--id", process.id()));
@@ -129,23 +115,5 @@ public final class JvmCommand {
     return config.getProcesses().stream()
         .filter(other -> other.linkAddress().host().equals(host))
         .count();
-  }
-
-  /**
-   * The initial heap becomes resident at start-up. The processes of a host take at most a quarter
-   * of its memory in this way.
-   */
-  private static long getInitialHeapBytes(MemoryLimits memory, long processCount) {
-    long hostBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long budgetBytes = memory.resultBytes() + memory.dependencyBytes();
-    return Math.clamp(
-        Math.min(budgetBytes, hostBytes / 4 / processCount),
-        MIN_INITIAL_HEAP_BYTES,
-        MAX_INITIAL_HEAP_BYTES);
-  }
-
-  private static long getHeapBytes(MemoryLimits memory) {
-    return BASE_HEAP_BYTES + (memory.resultBytes() + memory.dependencyBytes()) * 3 / 2;
   }
 }
