@@ -60,7 +60,7 @@
           <forkCount>2</forkCount>
           <systemPropertyVariables>
             <!-- DatabaseMonitorTest reads these warnings. -->
-            <org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>warn</org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>
+            <org.slf4j.simpleLogger.log.dev.pulsecache.postgres.monitor.DatabaseMonitor>warn</org.slf4j.simpleLogger.log.dev.pulsecache.postgres.monitor.DatabaseMonitor>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -2,6 +2,14 @@ package dev.pulsecache.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.postgres.generation.Generation;
+import dev.pulsecache.postgres.generation.GenerationGuard;
+import dev.pulsecache.postgres.generation.RecoveryEpoch;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.monitor.DatabaseMonitor;
+import dev.pulsecache.postgres.store.SourceRecord;
+import dev.pulsecache.postgres.store.SourceRegistry;
+import dev.pulsecache.postgres.store.StoreAccess;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;

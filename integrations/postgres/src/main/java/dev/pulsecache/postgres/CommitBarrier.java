@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.postgres.jdbc.SqlAction;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -15,7 +16,7 @@ public final class CommitBarrier {
   private final Runnable releaseAction;
   private final AtomicBoolean isReleased = new AtomicBoolean();
 
-  CommitBarrier(String receipt, SqlAction<Boolean> endCheck, Runnable releaseAction) {
+  public CommitBarrier(String receipt, SqlAction<Boolean> endCheck, Runnable releaseAction) {
     this.receipt = receipt;
     this.endCheck = endCheck;
     this.releaseAction = releaseAction;

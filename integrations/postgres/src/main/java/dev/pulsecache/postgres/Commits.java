@@ -2,7 +2,15 @@ package dev.pulsecache.postgres;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import dev.pulsecache.postgres.barrier.BlockWriter;
+import dev.pulsecache.postgres.barrier.Changes;
+import dev.pulsecache.postgres.generation.Generation;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.jdbc.PostgresDriver;
+import dev.pulsecache.postgres.jdbc.PostgresDriver.TransactionState;
+import dev.pulsecache.postgres.monitor.DatabaseMonitor;
+import dev.pulsecache.postgres.session.Session;
+import dev.pulsecache.postgres.sql.RoleChanges;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
-import dev.pulsecache.postgres.SqlLexer.Kind;
+import dev.pulsecache.postgres.sql.SqlLexer;
+import dev.pulsecache.postgres.sql.SqlLexer.Kind;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

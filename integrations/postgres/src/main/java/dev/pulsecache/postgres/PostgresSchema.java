@@ -3,6 +3,9 @@ package dev.pulsecache.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.jdbc.PostgresDriver;
+import dev.pulsecache.postgres.session.Session;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,7 +1,8 @@
 package dev.pulsecache.postgres;
 
-import dev.pulsecache.postgres.SqlLexer.Kind;
-import dev.pulsecache.postgres.SqlLexer.Token;
+import dev.pulsecache.postgres.sql.SqlLexer;
+import dev.pulsecache.postgres.sql.SqlLexer.Kind;
+import dev.pulsecache.postgres.sql.SqlLexer.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -51,7 +52,7 @@ public final class ScriptText {
   /**
    * Returns the tokens of each statement that has any. A {@code BEGIN ATOMIC} body is not split.
    */
-  static List<List<Token>> listStatements(String sql) {
+  public static List<List<Token>> listStatements(String sql) {
     List<List<Token>> statements = new ArrayList<>();
     List<Token> statement = new ArrayList<>();
     String previous = "";
@@ -84,14 +85,14 @@ public final class ScriptText {
   }
 
   /** Returns the words of {@code sql}, with "; " between its statements. */
-  static String formatWords(String sql) {
+  public static String formatWords(String sql) {
     return listStatements(sql).stream()
         .map(ScriptText::formatWords)
         .collect(Collectors.joining("; "));
   }
 
   /** Returns the words of {@code statement}, each followed by a space. */
-  static String formatWords(List<Token> statement) {
+  public static String formatWords(List<Token> statement) {
     return statement.stream()
         .filter(token -> token.kind() == Kind.WORD)
         .map(token -> token.text() + " ")

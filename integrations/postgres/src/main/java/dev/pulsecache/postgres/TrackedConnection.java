@@ -2,8 +2,18 @@ package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.ReadContext;
-import dev.pulsecache.postgres.Connections.SqlCloseable;
-import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.jdbc.Connections.SqlCloseable;
+import dev.pulsecache.postgres.jdbc.JdbcProxy;
+import dev.pulsecache.postgres.jdbc.PostgresDriver;
+import dev.pulsecache.postgres.jdbc.PostgresDriver.TransactionState;
+import dev.pulsecache.postgres.jdbc.SqlAction;
+import dev.pulsecache.postgres.jdbc.UncacheableException;
+import dev.pulsecache.postgres.session.InternalQueries;
+import dev.pulsecache.postgres.session.Session;
+import dev.pulsecache.postgres.sql.QueryText;
+import dev.pulsecache.postgres.sql.RoleChanges;
+import dev.pulsecache.postgres.sql.StatementKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -79,7 +89,7 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   @Override
-  @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
+  protected @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
       throws SQLException {
     if (!SESSION_PRESERVING_METHODS.contains(method.getName())) {
       clearVerification();
@@ -324,7 +334,7 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   @Override
-  void markUncacheable(UnsavedReason reason, String detail) {
+  protected void markUncacheable(UnsavedReason reason, String detail) {
     ReadContext context = scope.findContext();
     if (context != null && !context.equals(uncacheableContext)) {
       uncacheableContext = reason.isShareable() ? null : context;

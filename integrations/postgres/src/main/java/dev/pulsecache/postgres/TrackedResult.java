@@ -1,5 +1,8 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.postgres.jdbc.JdbcProxy;
+import dev.pulsecache.postgres.sql.AutoCommits;
+import dev.pulsecache.postgres.sql.StatementKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Method;
 import java.sql.Blob;
@@ -29,7 +32,7 @@ final class TrackedResult extends JdbcProxy {
   }
 
   @Override
-  @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
+  protected @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
       throws SQLException {
     if (ROW_CHANGE_METHODS.contains(method.getName())
         && AutoCommits.needsTransaction(connection.getDelegate(), StatementKind.OTHER, "")) {
@@ -51,7 +54,7 @@ final class TrackedResult extends JdbcProxy {
   }
 
   @Override
-  void markUncacheable(UnsavedReason reason, String detail) {
+  protected void markUncacheable(UnsavedReason reason, String detail) {
     connection.markUncacheable(reason, detail);
   }
 }

@@ -4,8 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.ReadContext;
-import dev.pulsecache.postgres.Connections.SqlCloseable;
-import dev.pulsecache.postgres.QueryText.Placeholders;
+import dev.pulsecache.postgres.jdbc.Connections.SqlCloseable;
+import dev.pulsecache.postgres.jdbc.JdbcProxy;
+import dev.pulsecache.postgres.jdbc.Parameter;
+import dev.pulsecache.postgres.jdbc.SqlAction;
+import dev.pulsecache.postgres.jdbc.UncacheableException;
+import dev.pulsecache.postgres.session.InternalQueries;
+import dev.pulsecache.postgres.session.Session;
+import dev.pulsecache.postgres.sql.AutoCommits;
+import dev.pulsecache.postgres.sql.QueryText;
+import dev.pulsecache.postgres.sql.QueryText.Placeholders;
+import dev.pulsecache.postgres.sql.StatementKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Method;
 import java.sql.CallableStatement;
@@ -66,7 +75,7 @@ final class TrackedStatement extends JdbcProxy {
   }
 
   @Override
-  @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
+  protected @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
       throws SQLException {
     String name = method.getName();
     if (name.equals("getConnection")) {
@@ -260,7 +269,7 @@ final class TrackedStatement extends JdbcProxy {
   }
 
   @Override
-  void markUncacheable(UnsavedReason reason, String detail) {
+  protected void markUncacheable(UnsavedReason reason, String detail) {
     connection.markUncacheable(reason, detail);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.store.client.ExternalKeys;
 import java.nio.file.Path;

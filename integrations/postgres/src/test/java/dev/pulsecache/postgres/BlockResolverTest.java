@@ -4,6 +4,9 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.postgres.barrier.BlockResolver;
+import dev.pulsecache.postgres.barrier.Changes;
+import dev.pulsecache.postgres.store.Block;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

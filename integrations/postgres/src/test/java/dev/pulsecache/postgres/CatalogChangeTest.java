@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.postgres.jdbc.JdbcProxy;
+import dev.pulsecache.postgres.jdbc.SqlAction;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;

@@ -4,6 +4,8 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.postgres.analysis.KeyHash;
+import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import java.sql.SQLException;

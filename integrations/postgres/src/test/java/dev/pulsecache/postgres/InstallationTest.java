@@ -6,6 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.postgres.barrier.Changes;
+import dev.pulsecache.postgres.generation.Generation;
+import dev.pulsecache.postgres.generation.GenerationSequence;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,6 +3,8 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.jdbc.JdbcProxy;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;

@@ -5,6 +5,8 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.postgres.jdbc.Connections;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.postgres.store.StoreAccess;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.Connection;

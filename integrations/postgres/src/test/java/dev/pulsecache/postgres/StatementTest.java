@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pulsecache.postgres.jdbc.PostgresDriver;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.io.StringReader;
 import java.sql.Array;

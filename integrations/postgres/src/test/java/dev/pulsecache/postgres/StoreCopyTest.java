@@ -8,6 +8,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.postgres.generation.Generation;
+import dev.pulsecache.postgres.generation.GenerationGuard;
+import dev.pulsecache.postgres.generation.GenerationRenewer;
+import dev.pulsecache.postgres.generation.RecoveryEpoch;
+import dev.pulsecache.postgres.generation.StoreLease;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.store.SourceRecord;
+import dev.pulsecache.postgres.store.StoreAccess;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;

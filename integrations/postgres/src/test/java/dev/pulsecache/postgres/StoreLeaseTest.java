@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.postgres.generation.Generation;
+import dev.pulsecache.postgres.generation.RecoveryEpoch;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.store.StoreAccess;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;

@@ -12,6 +12,7 @@ import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;

@@ -2,6 +2,10 @@ package dev.pulsecache.spring;
 
 import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.determinism.RegionalDefaults;
+import dev.pulsecache.spring.instrumentation.Hook;
+import dev.pulsecache.spring.instrumentation.HookInserter;
+import dev.pulsecache.spring.instrumentation.HookTarget;
+import dev.pulsecache.spring.instrumentation.Plugins;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeTransform;

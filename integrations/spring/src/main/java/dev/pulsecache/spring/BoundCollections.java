@@ -2,6 +2,8 @@ package dev.pulsecache.spring;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.spring.keys.KeyEncoder;
+import dev.pulsecache.spring.keys.ObjectGraph;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +29,7 @@ final class BoundCollections {
 
   /**
    * Initializes this class. Call it before any run, in which creating the map view would count as a
-   * {@link Hook#CACHE_READ} of the application.
+   * {@code Hook.CACHE_READ} of the application.
    */
   static void initializeClass() {}
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.spring.web.SpringHeaders;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.time.Instant;

@@ -3,6 +3,7 @@ package dev.pulsecache.spring;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.spring.instrumentation.Hook;
 import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationConvention;
 import io.micrometer.observation.ObservationFilter;
@@ -222,7 +223,7 @@ final class CallerClassifier {
   private static boolean isApplicationCode(Class<?> type) {
     return !Executor.class.isAssignableFrom(type)
         && !Executor.class.isAssignableFrom(type.getNestHost())
-        && (type.getPackageName().equals(Hook.class.getPackageName())
+        && (type.getPackageName().equals(CallerClassifier.class.getPackageName())
             || ApplicationCode.contains(type));
   }
 
@@ -282,7 +283,7 @@ final class CallerClassifier {
   private static Stream<Class<?>> listCallers(Stream<StackWalker.StackFrame> frames) {
     return frames
         .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
-        .dropWhile(type -> type.getPackageName().equals(Hook.class.getPackageName()))
+        .dropWhile(type -> type.getPackageName().equals(CallerClassifier.class.getPackageName()))
         .skip(1);
   }
 

@@ -6,6 +6,7 @@ import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
+import dev.pulsecache.spring.web.SpringHeaders;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
 import java.net.URI;

@@ -3,6 +3,9 @@ package dev.pulsecache.spring;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.spring.instrumentation.Hook;
+import dev.pulsecache.spring.instrumentation.Plugins;
+import dev.pulsecache.spring.web.ServerPorts;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.spring.web.SpringHeaders;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

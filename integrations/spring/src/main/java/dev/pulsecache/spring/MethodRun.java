@@ -10,6 +10,7 @@ import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.spring.web.SpringHeaders;
 import io.micrometer.observation.Observation;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;

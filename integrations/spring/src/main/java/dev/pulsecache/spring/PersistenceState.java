@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.spring.keys.KeyEncoder;
+import dev.pulsecache.spring.keys.ObjectGraph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

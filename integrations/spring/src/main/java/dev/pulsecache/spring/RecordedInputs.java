@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.spring.keys.KeyEncoder;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.spring.web.SpringHeaders;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.Cookie;

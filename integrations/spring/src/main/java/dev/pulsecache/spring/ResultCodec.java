@@ -3,6 +3,8 @@ package dev.pulsecache.spring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.spring.keys.KeyEncoder;
+import dev.pulsecache.spring.web.SpringHeaders;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

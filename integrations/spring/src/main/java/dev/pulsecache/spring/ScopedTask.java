@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.spring.keys.Identity;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Delayed;
@@ -55,7 +56,7 @@ final class ScopedTask {
     };
   }
 
-  /** Takes the arguments of a {@link Hook}. */
+  /** Takes the arguments of a {@code Hook}. */
   private static Identity identifyTask(@Nullable Object receiver, @Nullable Object argument) {
     return new Identity(receiver instanceof Executor ? argument : receiver);
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedFields {
   private static final Map<Field, SharedField> staticFields = new ConcurrentHashMap<>();
 
-  /** Compares owners by identity. Unlike a Cache, its map view triggers no {@link Hook}. */
+  /** Compares owners by identity. Unlike a Cache, its map view triggers no {@code Hook}. */
   private static final Map<Object, Map<Field, SharedField>> fieldsByOwner =
       Caffeine.newBuilder()
           .weakKeys()

@@ -35,7 +35,7 @@ final class SharedSettings {
 
   private SharedSettings() {}
 
-  /** Must be called inside {@link Hook#SETTING_READ}. */
+  /** Must be called inside {@code Hook.SETTING_READ}. */
   static void recordRead(TrackingScope scope, @Nullable Environment environment, String name) {
     if (isReadByApplication()) {
       scope

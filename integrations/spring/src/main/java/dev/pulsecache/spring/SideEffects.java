@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.spring.keys.KeyEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

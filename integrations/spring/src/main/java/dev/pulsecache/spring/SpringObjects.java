@@ -29,7 +29,7 @@ import org.springframework.data.repository.core.support.RepositoryFragment;
  * by their class alone. A proxy runs its advice without any call in the application's code.
  */
 final class SpringObjects {
-  /** What these read is in the key, is tracked, or reaches a {@link Hook}. */
+  /** What these read is in the key, is tracked, or reaches a {@code Hook}. */
   private static final Pattern TRACKED_ADVICE =
       Pattern.compile(
           "dev\\.pulsecache\\.spring\\.CacheablePostProcessor"

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.spring.instrumentation.Hook;
+import dev.pulsecache.spring.instrumentation.HookTarget;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

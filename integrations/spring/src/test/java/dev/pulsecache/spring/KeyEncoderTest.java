@@ -3,6 +3,7 @@ package dev.pulsecache.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jwt.JWTClaimsSet;
+import dev.pulsecache.spring.keys.KeyEncoder;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.sql.Timestamp;

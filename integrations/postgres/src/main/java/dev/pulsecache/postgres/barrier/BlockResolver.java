@@ -1,0 +1,147 @@
+package dev.pulsecache.postgres.barrier;
+
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.monitor.DatabaseMonitor;
+import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.SourceRecord;
+import dev.pulsecache.postgres.store.StoreAccess;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
+
+/**
+ * Deletes the blocks whose writers did not, once PostgreSQL says that their transactions have
+ * ended. Every instance that uses a database does this, so the store needs no credentials.
+ * Thread-safe, but only one thread may call {@link #resolveBlocks} at a time.
+ */
+public final class BlockResolver {
+  /** A younger block costs no query. No transaction joins an older one. */
+  public static final long MIN_BLOCK_AGE_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final String OTHER_SERVER_SQL =
+      "? NOT IN (pulse.get_start_id(), (pg_control_system()).system_identifier)";
+
+  private static final String VERSION_1_ENDED_SQL =
+      "(pg_control_system()).system_identifier = ? AND pg_visible_in_snapshot(?::text::xid8, pg_current_snapshot())";
+
+  /** A prepared transaction outlasts a restart, and a promoted standby inherits it. */
+  private static final String NO_PREPARED_TRANSACTION_SQL =
+      "NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_xacts WHERE database = current_database())";
+
+  /** A block that a scan listed. */
+  private static final class Observation {
+    final long firstSeenNs;
+
+    /** For a shared block: an id above those of all its transactions, or 0 if none was drawn. */
+    long transactionIdBound;
+
+    Observation(long firstSeenNs) {
+      this.firstSeenNs = firstSeenNs;
+    }
+  }
+
+  private final DataSource dataSource;
+  private final StoreAccess store;
+  private Map<Block, Observation> observations = Map.of();
+
+  public BlockResolver(DataSource dataSource, StoreAccess store) {
+    this.dataSource = dataSource;
+    this.store = store;
+  }
+
+  public void resolveBlocks(long sourceId) throws SQLException {
+    // After an outage, writers get time to close their groups.
+    Map<Block, Observation> previous = observations;
+    observations = Map.of();
+    if (store.isFailing()) {
+      return;
+    }
+    StoreWriter reader = store.createStore(store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+    List<Row<Block>> rows = reader.scan(Block.INDEX.getKey(sourceId));
+    long nowNs = store.getMonotonicNs();
+    Map<Block, Observation> current = new HashMap<>();
+    for (Row<Block> row : rows) {
+      current.put(row.value(), previous.getOrDefault(row.value(), new Observation(nowNs)));
+    }
+    observations = current;
+    for (Map.Entry<Block, Observation> entry : current.entrySet()) {
+      if (nowNs - entry.getValue().firstSeenNs < MIN_BLOCK_AGE_NS) {
+        continue;
+      }
+      if (haveTransactionsEnded(entry.getKey(), entry.getValue())) {
+        deleteBlock(entry.getKey());
+      } else if (isFromOtherServer(entry.getKey())) {
+        deleteUnresolvedBlock(entry.getKey());
+      }
+    }
+  }
+
+  private boolean isFromOtherServer(Block block) throws SQLException {
+    return queryBoolean("to_regproc('pulse.get_start_id') IS NOT NULL")
+        && queryBoolean(OTHER_SERVER_SQL, block.systemId());
+  }
+
+  /**
+   * The block's server has stopped, or is a copy that this instance cannot ask. The deletion
+   * applies while no result of it is cached, and {@code SourceRegistry} blocks it again if it
+   * returns.
+   */
+  private void deleteUnresolvedBlock(Block block) throws SQLException {
+    StoreWriter writer = store.createBackgroundStore();
+    SourceRecord record = writer.get(SourceRecord.TABLE.getKey(block.sourceId())).orElse(null);
+    if (record != null
+        && queryBoolean(
+            OTHER_SERVER_SQL + " AND pulse.get_server_id() = ? AND " + NO_PREPARED_TRANSACTION_SQL,
+            block.systemId(),
+            record.serverId())) {
+      var _ = writer.commitAsync(block.createUnresolvedDeletion(record));
+    }
+  }
+
+  private boolean haveTransactionsEnded(Block block, Observation observation) throws SQLException {
+    if (block.systemId() == Block.NO_SERVER) {
+      return true;
+    }
+    if (block.transactionId() != Block.SHARED) {
+      return hasEnded(block.systemId(), block.transactionId(), /* includesEarlier= */ false);
+    }
+    if (observation.transactionIdBound == 0) {
+      observation.transactionIdBound =
+          Connections.useConnectionWithTimeout(
+              dataSource,
+              DatabaseMonitor.POLL_TIMEOUT,
+              connection -> Connections.queryLong(connection, "SELECT pg_current_xact_id()"));
+    }
+    return hasEnded(block.systemId(), observation.transactionIdBound, /* includesEarlier= */ true);
+  }
+
+  /** Returns whether every later snapshot shows the final outcome of a transaction. */
+  boolean hasEnded(long systemId, Changes.Transaction transaction) throws SQLException {
+    return transaction.isSchemaVersion1()
+        ? queryBoolean(VERSION_1_ENDED_SQL, systemId, transaction.id())
+        : hasEnded(systemId, transaction.id(), /* includesEarlier= */ false);
+  }
+
+  private boolean hasEnded(long systemId, long transactionId, boolean includesEarlier)
+      throws SQLException {
+    return queryBoolean(
+        "pulse.has_ended(?, ?::text::xid8, ?)", systemId, transactionId, includesEarlier);
+  }
+
+  private boolean queryBoolean(String sql, Object... parameters) throws SQLException {
+    return Connections.useConnectionWithTimeout(
+        dataSource,
+        DatabaseMonitor.POLL_TIMEOUT,
+        connection -> Connections.queryBoolean(connection, sql, parameters));
+  }
+
+  /** Does not wait: if the deletion fails, a later scan repeats it. */
+  void deleteBlock(Block block) {
+    var _ = store.createBackgroundStore().commitAsync(block.createDeletion());
+  }
+}

@@ -1,0 +1,163 @@
+package dev.pulsecache.postgres.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.postgres.SqlFunction;
+import dev.pulsecache.postgres.monitor.DatabaseMonitor;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** JDBC steps that several classes share. */
+public final class Connections {
+  private Connections() {}
+
+  public static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns the first column of the first row as text, or null. */
+  @CanIgnoreReturnValue
+  public static @Nullable String queryText(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    List<String> values = queryColumn(connection, sql, parameters);
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  public static long queryLong(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return Long.parseLong(requireNonNull(queryText(connection, sql, parameters)));
+  }
+
+  public static List<String> queryColumn(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        query.setObject(index + 1, parameters[index]);
+      }
+      try (ResultSet rows = query.executeQuery()) {
+        List<String> values = new ArrayList<>();
+        while (rows.next()) {
+          values.add(rows.getString(1));
+        }
+        return values;
+      }
+    }
+  }
+
+  public static boolean queryBoolean(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return "t"
+        .equals(queryText(connection, "SELECT CASE WHEN " + sql + " THEN 't' END", parameters));
+  }
+
+  /**
+   * Borrows a connection that has no open transaction, and returns it in the mode in which it came.
+   * Some pools neither end transactions nor reset that mode.
+   */
+  @CanIgnoreReturnValue
+  public static <T> T useConnection(
+      DataSource dataSource, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
+    try (Connection connection = dataSource.getConnection()) {
+      return useInMode(connection, isAutoCommit, function);
+    }
+  }
+
+  /** Rolls back any open transaction before and after {@code function}, and restores the mode. */
+  @CanIgnoreReturnValue
+  public static <T> T useInMode(
+      Connection connection, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
+    boolean wasAutoCommit = connection.getAutoCommit();
+    resetConnection(connection, isAutoCommit);
+    try (SqlCloseable _ = () -> resetConnection(connection, wasAutoCommit)) {
+      return function.apply(connection);
+    }
+  }
+
+  /**
+   * Like {@link #useConnection} in auto-commit mode, but fails if the server is silent for {@code
+   * timeout}.
+   */
+  @CanIgnoreReturnValue
+  public static <T> T useConnectionWithTimeout(
+      DataSource dataSource, Duration timeout, SqlFunction<T> function) throws SQLException {
+    return useAndClose(dataSource.getConnection(), timeout, function);
+  }
+
+  /** Like {@link #useConnectionWithTimeout}, but also limits the wait for an exhausted pool. */
+  public static <T> T usePoolWithTimeout(DataSource pool, Duration timeout, SqlFunction<T> function)
+      throws SQLException {
+    var borrowed = new CompletableFuture<Connection>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Connection connection = pool.getConnection();
+            if (!borrowed.complete(connection)) {
+              connection.close();
+            }
+          } catch (SQLException | RuntimeException e) {
+            borrowed.completeExceptionally(e);
+          }
+        });
+    Connection connection;
+    try {
+      connection = borrowed.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    } catch (CompletionException e) {
+      throw new SQLException("the pool has given no connection within " + timeout, e.getCause());
+    }
+    return useAndClose(connection, timeout, function);
+  }
+
+  private static <T> T useAndClose(Connection connection, Duration timeout, SqlFunction<T> function)
+      throws SQLException {
+    try (connection) {
+      return useInMode(
+          connection,
+          /* isAutoCommit= */ true,
+          _ -> {
+            int previousTimeoutMs = connection.getNetworkTimeout();
+            connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+            try (SqlCloseable _ =
+                () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
+              return function.apply(connection);
+            }
+          });
+    }
+  }
+
+  /** Avoids the pool if it can, since all its borrowers may be waiting for a second connection. */
+  public static <T> T useSecondConnection(DataSource pool, SqlFunction<T> function)
+      throws SQLException {
+    return useConnectionWithTimeout(
+        DataSources.findUnpooled(pool).orElse(pool), DatabaseMonitor.POLL_TIMEOUT, function);
+  }
+
+  /** Rolls back any open transaction, and sets the mode. */
+  public static void resetConnection(Connection connection, boolean isAutoCommit)
+      throws SQLException {
+    if (!connection.getAutoCommit()) {
+      connection.rollback();
+    }
+    connection.setAutoCommit(isAutoCommit);
+  }
+
+  /** Cleanup for try-with-resources, whose failure must not hide an earlier one. */
+  @FunctionalInterface
+  public interface SqlCloseable extends AutoCloseable {
+    @Override
+    void close() throws SQLException;
+  }
+}

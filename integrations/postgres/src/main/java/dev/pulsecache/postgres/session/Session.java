@@ -1,0 +1,117 @@
+package dev.pulsecache.postgres.session;
+
+import dev.pulsecache.postgres.generation.Generation;
+import dev.pulsecache.postgres.generation.StoreLease;
+import dev.pulsecache.postgres.jdbc.UncacheableException;
+import dev.pulsecache.protocol.UnsavedReason;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A result of {@code pulse.get_session}.
+ *
+ * @param fingerprint changes with the meaning of statements
+ * @param hash the argument of {@code pulse.check_session}
+ * @param settings the values of the settings on which a result can depend
+ * @param changedSettings the names of the settings that differ from their defaults
+ * @param defaults "NAME=VALUE" for each setting
+ * @param missingRoleDeclaration how to declare that every change of roles passes the barrier, or
+ *     null if that is declared
+ * @param problem why grants would not protect the next query, or null
+ */
+public record Session(
+    Database database,
+    Generation generation,
+    StoreLease.State lease,
+    long fingerprint,
+    long hash,
+    String loginRole,
+    String settings,
+    List<String> changedSettings,
+    List<String> defaults,
+    boolean isStandby,
+    @Nullable String missingRoleDeclaration,
+    @Nullable String problem) {
+  public static final String INSTALLATION_HINT =
+      "the schema pulse is missing or outdated; run \"pulse postgres install\"";
+
+  /**
+   * The part that all sessions of a database share.
+   *
+   * @param sourceId identifies the installation of the schema {@code pulse}
+   * @param serverId changes when the server may have lost commits, or the catalog changed without
+   *     an event trigger
+   * @param startId identifies one start of one server
+   * @param clusterId the cluster that may cache, or 0
+   * @param leaseMs the longest lease for which {@code pulse postgres detach} will wait
+   */
+  public record Database(
+      long sourceId,
+      long serverId,
+      long startId,
+      long clusterId,
+      long schemaVersion,
+      boolean isDetached,
+      long leaseMs) {}
+
+  /** Fetches it without an error in the server's log if the schema is missing. */
+  public static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
+    queries.execute(
+        "SELECT WHERE to_regproc('pulse.get_lease') IS NULL",
+        List.of(),
+        List.of(
+            _ -> {
+              throw new UncacheableException(UnsavedReason.DATABASE_DETACHED, INSTALLATION_HINT);
+            }));
+    List<Session> sessions = new ArrayList<>();
+    queries.execute(
+        "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
+            + "pulse.find_missing_role_declaration() FROM pulse.get_lease(), pulse.get_defaults(), pulse.get_session("
+            + queries.isAutoCommit()
+            + ")",
+        List.of(),
+        List.of(row -> sessions.add(readRow(row))));
+    return sessions.getFirst();
+  }
+
+  /**
+   * Throws if a reload could change a setting. It reads {@code pg_settings}, which is too slow for
+   * a poll.
+   */
+  public static void checkSettingsArePinned(InternalQueries queries)
+      throws SQLException, UncacheableException {
+    queries.execute(
+        "SELECT problem FROM pulse.find_unpinned_setting() AS problem WHERE problem IS NOT NULL",
+        List.of(),
+        List.of(
+            row -> {
+              throw new UncacheableException(UnsavedReason.UNTRACKED_SESSION, row.getString(1));
+            }));
+  }
+
+  private static Session readRow(ResultSet row) throws SQLException {
+    return new Session(
+        new Database(
+            row.getLong("source_id"),
+            row.getLong("server_id"),
+            row.getLong("get_start_id"),
+            row.getLong("cluster_id"),
+            row.getLong("schema_version"),
+            row.getBoolean("is_detached"),
+            row.getLong("lease_ms")),
+        Generation.decode(row.getLong("get_generation")),
+        new StoreLease.State(row.getLong("lease_holder"), row.getLong("lease_remaining_ms")),
+        row.getLong("fingerprint"),
+        row.getLong("session_hash"),
+        row.getString("session_user"),
+        row.getString("list_settings"),
+        List.of((String[]) row.getArray("changed_settings").getArray()),
+        List.of((String[]) row.getArray("defaults").getArray()),
+        row.getBoolean("pg_is_in_recovery"),
+        row.getString("find_missing_role_declaration"),
+        row.getString("problem"));
+  }
+}
