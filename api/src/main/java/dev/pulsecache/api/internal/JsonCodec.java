@@ -70,11 +70,12 @@ public final class JsonCodec<T> implements Codec<T> {
     schema = inspector.createSchema();
     hasUnlistedSubtypes = inspector.hasUnlistedSubtypes();
     classListener = hasUnlistedSubtypes ? observed -> addObservedClass(type, observed) : _ -> {};
-    reader = CanonicalJson.MAPPER.readerFor(type);
+    plainFacts = PlainTypes.findFacts(CanonicalJson.MAPPER.constructType(type));
+    JsonMapper mapper = plainFacts == null ? CanonicalJson.MAPPER : PlainJson.MAPPER;
+    reader = mapper.readerFor(type);
     strictReader = MAPPER.readerFor(type);
-    writer = CanonicalJson.MAPPER.writerFor(type);
+    writer = mapper.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
-    plainFacts = PlainTypes.findFacts(getType());
     flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
       Map<String, String> jsonNames = new HashMap<>();

@@ -23,6 +23,10 @@ final class ApplicationClassLoader extends URLClassLoader {
   private static final List<String> API_PREFIXES =
       List.of("dev.pulsecache.", "org.jspecify.", "com.fasterxml.jackson.annotation.");
 
+  /** The modules of the default codec must not change an application's own mapper. */
+  private static final String JACKSON_MODULES =
+      "META-INF/services/tools.jackson.databind.JacksonModule";
+
   /** A package prefix, and the resources by which two versions of the library differ. */
   private record Library(String prefix, List<String> versionResources) {}
 
@@ -91,7 +95,9 @@ final class ApplicationClassLoader extends URLClassLoader {
   @Override
   public Enumeration<URL> getResources(String name) throws IOException {
     List<URL> urls = Collections.list(findResources(name));
-    if (!isIsolatedResource(name) && (urls.isEmpty() || name.startsWith("META-INF/services/"))) {
+    if (!isIsolatedResource(name)
+        && !name.equals(JACKSON_MODULES)
+        && (urls.isEmpty() || name.startsWith("META-INF/services/"))) {
       urls.addAll(Collections.list(getParent().getResources(name)));
     }
     return Collections.enumeration(urls);

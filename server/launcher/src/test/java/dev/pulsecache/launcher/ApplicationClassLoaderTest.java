@@ -51,6 +51,17 @@ class ApplicationClassLoaderTest {
   }
 
   @Test
+  void hidesTheJacksonModulesOfTheServer() throws Exception {
+    String modules = "META-INF/services/tools.jackson.databind.JacksonModule";
+    writeResource(modules);
+    try (var parent = new URLClassLoader(new URL[] {directory.toUri().toURL()});
+        var loader = new ApplicationClassLoader(new URL[0], parent)) {
+      assertThat(Collections.list(parent.getResources(modules))).isNotEmpty();
+      assertThat(Collections.list(loader.getResources(modules))).isEmpty();
+    }
+  }
+
+  @Test
   void codecRefusesTreeOfAnotherJacksonVersion() throws Exception {
     try (var loader =
         new URLClassLoader(
