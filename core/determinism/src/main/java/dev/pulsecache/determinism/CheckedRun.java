@@ -39,8 +39,15 @@ public final class CheckedRun {
 
   /** The period in which a thread is in a run, or in none. Confined to that thread. */
   public static final class Activation implements AutoCloseable {
+    private static final int RECENT_OBJECT_COUNT = 8;
+
     private final @Nullable CheckedRun run;
     private final @Nullable Activation previous;
+
+    /** Some objects that the run owns, which it does for good. Finding one takes no lock. */
+    private final @Nullable Object[] recentObjects = new Object[RECENT_OBJECT_COUNT];
+
+    private int nextRecentIndex;
 
     /** The number of static initializers in progress, whose objects outlive the run. */
     private int initializerDepth;
@@ -48,6 +55,31 @@ public final class CheckedRun {
     private Activation(@Nullable CheckedRun run) {
       this.run = run;
       this.previous = activations.get();
+    }
+
+    /** Returns the run whose checks apply to the thread now, or null. */
+    @Nullable CheckedRun findRun() {
+      return initializerDepth > 0 || run == null || run.isStopped ? null : run;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Ownership is by identity.
+    boolean isRecentlyOwned(Object object) {
+      for (Object recent : recentObjects) {
+        if (recent == object) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    boolean ownsObject(Object object) {
+      Origin origin = run == null ? null : run.findOrigin(object);
+      if (origin != Origin.ALLOCATED && origin != Origin.GIVEN) {
+        return false;
+      }
+      recentObjects[nextRecentIndex] = object;
+      nextRecentIndex = (nextRecentIndex + 1) % RECENT_OBJECT_COUNT;
+      return true;
     }
 
     @Override
@@ -113,11 +145,11 @@ public final class CheckedRun {
 
   static @Nullable CheckedRun findCurrent() {
     Activation activation = activations.get();
-    if (activation == null || activation.initializerDepth > 0) {
-      return null;
-    }
-    CheckedRun run = activation.run;
-    return run == null || run.isStopped ? null : run;
+    return activation == null ? null : activation.findRun();
+  }
+
+  static @Nullable Activation findActivation() {
+    return activations.get();
   }
 
   static void addInitializerDepth(int difference) {
@@ -220,11 +252,6 @@ public final class CheckedRun {
   /** Returns whether the run has allocated {@code object}, whose class has a checked field. */
   public boolean isAllocated(Object object) {
     return findOrigin(object) == Origin.ALLOCATED;
-  }
-
-  boolean ownsObject(Object object) {
-    Origin origin = findOrigin(object);
-    return origin == Origin.ALLOCATED || origin == Origin.GIVEN;
   }
 
   /** Checks a value that the lambda at {@code location} has captured, possibly before this run. */

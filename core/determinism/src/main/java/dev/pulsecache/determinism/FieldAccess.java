@@ -45,10 +45,30 @@ final class FieldAccess {
   /**
    * @param isTrusted whether the policy trusts the class or the method that reads the field
    * @param isDeclared whether the field is declared constant
-   * @param value the last one that has passed the check
+   * @param values the last ones that have passed the check, the newest first
    */
+  @SuppressWarnings({"ArrayRecordComponent", "ReferenceEquality"}) // Never modified; by identity.
   private record Verdict(
-      CodePolicy policy, boolean isTrusted, boolean isDeclared, @Nullable Object value) {}
+      CodePolicy policy, boolean isTrusted, boolean isDeclared, Object[] values) {
+    /** One instruction may read the field of several shared objects. */
+    private static final int MAX_VALUE_COUNT = 16;
+
+    boolean containsValue(@Nullable Object value) {
+      for (Object permitted : values) {
+        if (permitted == value) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    Verdict withValue(Object value) {
+      var newValues = new Object[Math.min(values.length + 1, MAX_VALUE_COUNT)];
+      newValues[0] = value;
+      System.arraycopy(values, 0, newValues, 1, newValues.length - 1);
+      return new Verdict(policy, isTrusted, isDeclared, newValues);
+    }
+  }
 
   private final Location location;
   private final Field field;
@@ -235,14 +255,32 @@ final class FieldAccess {
   }
 
   private void checkRead(@Nullable Object owner) {
-    CheckedRun run = CheckedRun.findCurrent();
-    if (run != null
-        && (owner == null ? Modifier.isStatic(field.getModifiers()) : !run.ownsObject(owner))) {
-      Violation violation = checkSharedRead(run, owner);
-      if (violation != null) {
-        run.reportViolation(violation);
-      }
+    CheckedRun.Activation activation = CheckedRun.findActivation();
+    CheckedRun run = activation == null ? null : activation.findRun();
+    if (activation == null || run == null) {
+      return;
     }
+    // The cheaper conditions come first. Only the last one takes the run's lock.
+    boolean needsCheck =
+        owner == null
+            ? Modifier.isStatic(field.getModifiers())
+            : !activation.isRecentlyOwned(owner)
+                && !holdsPermittedValue(run.policy, owner)
+                && !activation.ownsObject(owner);
+    Violation violation = needsCheck ? checkSharedRead(run, owner) : null;
+    if (violation != null) {
+      run.reportViolation(violation);
+    }
+  }
+
+  /** Returns whether the read is permitted whoever owns {@code owner}. False if unknown. */
+  @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy.
+  private boolean holdsPermittedValue(CodePolicy policy, Object owner) {
+    Verdict verdict = lastVerdict;
+    return verdict != null
+        && verdict.policy == policy
+        && isFinal(field)
+        && verdict.containsValue(readValue(field, owner));
   }
 
   @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy and one object.
@@ -255,7 +293,7 @@ final class FieldAccess {
               policy,
               policy.trustsClass(field.getDeclaringClass()) || policy.trustsLocation(location),
               policy.trustsMember(name) || SharedValues.isDeclaredConstant(field),
-              null);
+              new Object[0]);
       lastVerdict = verdict;
     }
     if (verdict.isTrusted) {
@@ -270,7 +308,7 @@ final class FieldAccess {
       }
     }
     Object value = field.getType().isPrimitive() ? null : readValue(field, owner);
-    if (value == null || value == verdict.value) {
+    if (value == null || verdict.containsValue(value)) {
       return null;
     }
     Violation untypedClient =
@@ -283,7 +321,7 @@ final class FieldAccess {
     CodePolicy.Defect defect = run.checkValue(value, verdict.isDeclared);
     if (defect == null) {
       if (policy.isKnownPermitted(value, verdict.isDeclared)) {
-        lastVerdict = new Verdict(policy, /* isTrusted= */ false, verdict.isDeclared, value);
+        lastVerdict = verdict.withValue(value);
       }
       return null;
     }
