@@ -3,8 +3,11 @@ package dev.pulsecache.store;
 import dev.pulsecache.config.ApplicationConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +25,13 @@ final class ClassPathMonitor implements AutoCloseable {
   /** The interval is this multiple of the duration of a poll. */
   private static final int POLL_INTERVAL_FACTOR = 200;
 
+  private final Map<Path, String> manifestClassPaths = new HashMap<>();
   private volatile long version;
   private volatile @Nullable Thread thread;
 
   /** The version is 0 unless this is called. */
   void start(ApplicationConfig config, ClassLoader loader) throws IOException {
-    long attributeHash = ValueVersion.hashFileAttributes(loader);
+    long attributeHash = ValueVersion.hashFileAttributes(loader, manifestClassPaths);
     version = ValueVersion.computeVersion(config, loader);
     thread =
         Thread.ofPlatform()
@@ -43,7 +47,7 @@ final class ClassPathMonitor implements AutoCloseable {
   private void pollFiles(ClassLoader loader, long attributeHash) {
     try {
       for (long startNs = System.nanoTime();
-          ValueVersion.hashFileAttributes(loader) == attributeHash;
+          ValueVersion.hashFileAttributes(loader, manifestClassPaths) == attributeHash;
           startNs = System.nanoTime()) {
         Thread.sleep(
             Duration.ofNanos(

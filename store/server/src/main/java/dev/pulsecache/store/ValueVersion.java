@@ -13,7 +13,9 @@ import java.net.URLClassLoader;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.TreeMap;
@@ -32,18 +34,20 @@ final class ValueVersion {
   private final Set<Path> hashedEntries = new HashSet<>();
 
   private final FileHasher fileHasher;
+  private final Map<Path, String> manifestClassPaths;
 
   private interface FileHasher {
     void hashFile(Path file, HashStream64 hash) throws IOException;
   }
 
-  private ValueVersion(FileHasher fileHasher) {
+  private ValueVersion(FileHasher fileHasher, Map<Path, String> manifestClassPaths) {
+    this.manifestClassPaths = manifestClassPaths;
     this.fileHasher = fileHasher;
   }
 
   /** Returns a hash of the settings, and of every file from which {@code loader} can load. */
   static long computeVersion(ApplicationConfig config, ClassLoader loader) throws IOException {
-    var version = new ValueVersion((file, hash) -> hash.putByteArray(Files.readAllBytes(file)));
+    var version = new ValueVersion((file, hash) -> hash.putByteArray(Files.readAllBytes(file)), new HashMap<>());
     version
         .hash
         .putString(Runtime.version().toString())
@@ -52,12 +56,16 @@ final class ValueVersion {
     return version.hashClassPath(loader);
   }
 
-  /** Returns a hash that changes when one of those files is added, removed or written. */
-  static long hashFileAttributes(ClassLoader loader) throws IOException {
+  /**
+   * Returns a hash that changes when one of those files is added, removed or written.
+   *
+   * @param manifestClassPaths a cache, by jar, that is valid until the hash changes
+   */
+  static long hashFileAttributes(ClassLoader loader, Map<Path, String> manifestClassPaths) throws IOException {
     return new ValueVersion(
             (file, hash) ->
                 hash.putString(
-                    new TreeMap<>(Files.readAttributes(file, "unix:size,ino,ctime")).toString()))
+                    new TreeMap<>(Files.readAttributes(file, "unix:size,ino,ctime")).toString()), manifestClassPaths)
         .hashClassPath(loader);
   }
 
@@ -84,7 +92,12 @@ final class ValueVersion {
       }
     }
     if (Files.isRegularFile(entry)) {
-      var references = new StringTokenizer(readManifestClassPath(entry));
+      String classPath = manifestClassPaths.get(entry);
+      if (classPath == null) {
+        classPath = readManifestClassPath(entry);
+        manifestClassPaths.put(entry, classPath);
+      }
+      var references = new StringTokenizer(classPath);
       while (references.hasMoreTokens()) {
         hashEntry(entry.resolveSibling(URI.create(references.nextToken()).getSchemeSpecificPart()));
       }
