@@ -40,6 +40,13 @@ public final class BenchCommand implements Callable<Integer> {
   boolean findsGoodput;
 
   @Option(
+      names = "--probes",
+      paramLabel = "N",
+      description =
+          "Limits --find-goodput to N probes of 30 s after the warm-up, and omits the error limit.")
+  @Nullable Integer probeCount;
+
+  @Option(
       names = "--test-overload",
       description =
           "After --find-goodput, drops all caches at 70%% of it, offers twice it, and starts a cold cluster at 70%% of it.")
@@ -134,10 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private BenchRun.Traffic getTraffic() {
-    if (testsOverload) {
-      return BenchRun.Traffic.GOODPUT_SEARCH_AND_OVERLOAD;
-    }
-    return findsGoodput ? BenchRun.Traffic.GOODPUT_SEARCH : BenchRun.Traffic.WORKLOAD;
+    return findsGoodput ? new BenchRun.Traffic.Search(probeCount, testsOverload) : BenchRun.Traffic.WORKLOAD;
   }
 
   private void checkOptions(Workload workload) {
@@ -153,6 +157,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (testsOverload && !findsGoodput) {
       throw new InvalidInputException("--test-overload needs --find-goodput");
+    }
+    WorkloadOptions.checkRange("--probes", probeCount, 1, 100);
+    if (probeCount != null && !findsGoodput) {
+      throw new InvalidInputException("--probes needs --find-goodput");
     }
     checkWritable("--json", jsonFile);
     checkWritable("--html", htmlFile);

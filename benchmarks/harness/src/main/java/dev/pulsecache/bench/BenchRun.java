@@ -64,10 +64,14 @@ record BenchRun(
       Consumer<String> progressLog) {}
 
   /** What determines the request rates. */
-  enum Traffic {
-    WORKLOAD,
-    GOODPUT_SEARCH,
-    GOODPUT_SEARCH_AND_OVERLOAD
+  sealed interface Traffic {
+    Traffic WORKLOAD = new WorkloadRates();
+    Traffic GOODPUT_SEARCH = new Search(null, /* testsOverload= */ false);
+
+    record WorkloadRates() implements Traffic {}
+
+    /** Unless {@code probeCount} is null, it fixes the number of full-length probes. */
+    record Search(@Nullable Integer probeCount, boolean testsOverload) implements Traffic {}
   }
 
   /** Runs a workload in a temporary directory. */
@@ -154,11 +158,11 @@ record BenchRun(
       injector.scheduleFaults(workload.faults(), false);
       injector.scheduleFaults(randomFaults, true);
       GoodputResult search = null;
-      if (traffic == Traffic.WORKLOAD) {
+      if (!(traffic instanceof Traffic.Search options)) {
         offerTraffic(generator, measurements, clock);
       } else {
         search =
-            searchGoodput(
+            searchGoodput(options,
                 new ConstantLoadProber(
                     workload, generator, measurements, servers, setup.cpus, clock),
                 injector);
@@ -210,12 +214,14 @@ record BenchRun(
         });
   }
 
-  private GoodputResult searchGoodput(ConstantLoadProber prober, FaultInjector injector)
+  private GoodputResult searchGoodput(Traffic.Search options, ConstantLoadProber prober, FaultInjector injector)
       throws IOException, InterruptedException {
+    var searcher = new GoodputSearch(prober, workload.warmupS(), setup.progressLog);
+    Integer probeCount = options.probeCount;
     GoodputResult search =
-        new GoodputSearch(prober, workload.warmupS(), setup.progressLog).findGoodput();
+        probeCount == null ? searcher.findGoodput() : searcher.findGoodput(probeCount);
     GoodputResult.Capacity goodput = search.goodput();
-    return traffic == Traffic.GOODPUT_SEARCH_AND_OVERLOAD && goodput != null
+    return options.testsOverload && goodput != null
         ? search.withOverload(
             new OverloadExperiment(prober, injector).runExperiment(goodput.confirmation()))
         : search;

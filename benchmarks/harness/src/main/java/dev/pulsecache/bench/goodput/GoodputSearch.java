@@ -41,6 +41,7 @@ public final class GoodputSearch {
   private static final int MAX_CONFIRMATION_COUNT = 7;
   private static final double INITIAL_STEP = 0.25;
   private static final double ERROR_LIMIT_STEP = 0.1;
+  private static final double FULL_LENGTH_STEP = 0.16;
   private static final double MIN_RATE_FACTOR = 1.0 / 32;
   private static final double MAX_QUEUE_DELAY_MS = 250;
 
@@ -72,6 +73,22 @@ public final class GoodputSearch {
         goodput != null,
         List.copyOf(probes),
         null);
+  }
+
+  /**
+   * Finds the goodput alone and in a fixed time, with {@code probeCount} full-length probes after
+   * the warm-up. Fewer probes give a coarser result, which is still a rate that held.
+   */
+  public GoodputResult findGoodput(int probeCount) throws IOException, InterruptedException {
+    double estimate = runWarmup().getFactor();
+    var staircase = new Staircase(estimate, FULL_LENGTH_STEP);
+    for (int count = 0; count < probeCount; count++) {
+      staircase.addOutcome(
+          runProbe(staircase.getFactor(), CONFIRMATION_DURATION_S, Limits.LATENCY_AND_ERRORS)
+              .passed());
+    }
+    return new GoodputResult(
+        describeCapacity(Limits.LATENCY_AND_ERRORS), null, true, List.copyOf(probes), null);
   }
 
   /** Latency alone does not lower the rate below the workload's, which would slow the warm-up. */

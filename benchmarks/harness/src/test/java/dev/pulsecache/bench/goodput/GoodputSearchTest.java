@@ -84,6 +84,17 @@ class GoodputSearchTest {
     assertThat(prober.timeS).isLessThan(480);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 3.3, 12})
+  void findsGoodputWithFixedNumberOfProbes(double capacity) throws Exception {
+    var prober = new SimulatedProber((_, _) -> capacity, 1.5 * capacity);
+    GoodputResult result = new GoodputSearch(prober, WARMUP_S, _ -> {}).findGoodput(5);
+
+    assertThat(result.goodput().confirmation().rateFactor()).isBetween(capacity / 1.1, capacity);
+    assertThat(result.errorLimit()).isNull();
+    assertThat(prober.timeS).isLessThanOrEqualTo(WARMUP_S + 10 + 5 * 31);
+  }
+
   @Test
   void followsCapacityThatRisesDuringTheWarmup() throws Exception {
     GoodputResult result =

@@ -1,0 +1,90 @@
+#!/usr/bin/env bash
+# Measures the speed figures of docs/performance.md once. The servers are those of the checkout DIR;
+# the load, the search and the check are this checkout's. Needs jq, and for http-hits wrk and nginx.
+set -euo pipefail
+readonly ALL_PARTS=(storefront padding two-gateways off social-feed hotel-reservation cached-page http-hits)
+if [[ $# == 0 || $1 == -* ]]; then
+  cat >&2 <<END
+Usage: $0 DIR [PART...] [-- OPTION...]
+Parts: ${ALL_PARTS[*]}. Default: all, in about 40 minutes.
+Each OPTION goes to pulse bench. These variables may be set in the environment:
+  WARMUP_S          The warm-up of a search, in seconds. Default: the workload's.
+  PROBE_COUNT       The probes of 30 s that follow it. Default: 5.
+  REPORT_DIRECTORY  Receives each part's JSON report and log. Default: a new temporary directory.
+END
+  exit 2
+fi
+root=$(readlink -f "$(dirname "$(readlink -f "$0")")/../..")
+workloads=$root/benchmarks/workloads
+server_build=$(readlink -f "$1")
+shift
+parts=()
+while (($# > 0)) && [[ $1 != -- ]]; do
+  if [[ " ${ALL_PARTS[*]} " != *" $1 "* ]]; then
+    echo "unknown part '$1'; expected one of: ${ALL_PARTS[*]}" >&2
+    exit 2
+  fi
+  parts+=("$1")
+  shift
+done
+((${#parts[@]} > 0)) || parts=("${ALL_PARTS[@]}")
+bench_options=("${@:2}")
+: "${PROBE_COUNT:=5}" "${REPORT_DIRECTORY:=$(mktemp -d)}"
+mkdir -p "$REPORT_DIRECTORY"
+echo "Reports and logs are in $REPORT_DIRECTORY"
+
+# Runs pulse bench for the part $1. A missed objective is no failure here, but a violation is.
+run_bench() {
+  local report=$REPORT_DIRECTORY/$1.json log=$REPORT_DIRECTORY/$1.log
+  shift
+  rm -f "$report"
+  "$root/bin/pulse" bench --server-build "$server_build" --json "$report" "$@" "${bench_options[@]}" &>"$log" || true
+  if ! jq -e '(.violations | add) == 0 and .replies_checked == .replies_received' "$report" &>/dev/null; then
+    tail -n 20 "$log" >&2
+    return 1
+  fi
+}
+
+search_rate() {
+  run_bench "$@" --find-goodput ${WARMUP_S:+--warmup "$WARMUP_S"}
+}
+
+measure_goodput() {
+  search_rate "$@" --probes "$PROBE_COUNT"
+  jq -r --arg part "$1" '
+    def round_tenth: . * 10 | round / 10;
+    (.goodput_search.probes[] | select(.figures.end_s - .figures.start_s == 30)
+      | (if .passed then "passed" else "failed" end) as $outcome | .figures
+      | "  \(.offered_rps | round)/s \($outcome): read p50 \(.read_p50_ms | round_tenth), p99 \(.read_p99_ms | round_tenth),"
+        + " write p99 \(.write_p99_ms | round_tenth) ms, \(.server_cpu_us_per_request | round) us,"
+        + " \(.error_share * 100 | round_tenth)% errors"),
+    "\($part) goodput_rps \(.goodput_rps // 0 | round), \(.replies_checked) replies checked"' "$REPORT_DIRECTORY/$1.json"
+}
+
+measure_cached_page() {
+  for codec in default padding; do
+    run_bench "cached-page-$codec" "$workloads/cached-page.yaml" --codec "$codec"
+  done
+  jq -rs 'map(.server_cpu_us_per_request)
+    | "cached-page cpu_ratio \(.[0] / .[1] * 100 | round / 100): \(.[0] | round) us, with padding \(.[1] | round) us"' \
+    "$REPORT_DIRECTORY"/cached-page-{default,padding}.json
+}
+
+storefront=$workloads/pullwick-peak.yaml
+for part in "${parts[@]}"; do
+  case $part in
+    storefront) measure_goodput "$part" "$storefront" --codec default --rate-factor 2 ;;
+    padding) measure_goodput "$part" "$storefront" --codec padding --rate-factor 2 ;;
+    two-gateways) measure_goodput "$part" "$storefront" "$workloads/two-gateways.yaml" --codec default --rate-factor 2 ;;
+    social-feed | hotel-reservation) measure_goodput "$part" "$workloads/$part.yaml" --codec default ;;
+    off)
+      search_rate "$part" "$storefront" --codec default --mode off --rate-factor 0.25
+      jq -r '"off error_limit_rps \(.error_limit_rps // 0 | round)"' "$REPORT_DIRECTORY/off.json"
+      ;;
+    cached-page) measure_cached_page ;;
+    http-hits)
+      SERVER_CPU=${SERVER_CPU:-0-7} CLIENT_CPUS=${CLIENT_CPUS:-8-23} CONNECTION_COUNT=${CONNECTION_COUNT:-512} \
+        PROXIES=nginx WARMUP_S=30 "$server_build/benchmarks/scripts/http-hits/run.sh" | tee "$REPORT_DIRECTORY/$part.log"
+      ;;
+  esac
+done
