@@ -22,10 +22,28 @@ import tools.jackson.databind.json.JsonMapper;
 /** Processes with and without Blackbird exchange values, so both mappers must agree. */
 class PlainJsonTest {
   private static final List<String> FRAGMENTS =
-      List.of("null", "1", "1.5", "\"7\"", "true", "[]", "{}", "\"\"", ",", "\"count\":3,", "\"x\":[1],");
+      List.of(
+          "null",
+          "1",
+          "1.5",
+          "\"7\"",
+          "true",
+          "[]",
+          "{}",
+          "\"\"",
+          ",",
+          "\"count\":3,",
+          "\"x\":[1],");
 
   private record Line(
-      long id, int count, short shelf, byte flags, char code, float ratio, double weight, boolean isFresh) {}
+      long id,
+      int count,
+      short shelf,
+      byte flags,
+      char code,
+      float ratio,
+      double weight,
+      boolean isFresh) {}
 
   private record Order(
       String note,
@@ -117,6 +135,7 @@ class PlainJsonTest {
   }
 
   private String createText() {
-    return Character.toString(random.nextInt(0x100)) + Character.toString(random.nextInt(0x1F600, 0x1F640));
+    return Character.toString(random.nextInt(0x100))
+        + Character.toString(random.nextInt(0x1F600, 0x1F640));
   }
 }

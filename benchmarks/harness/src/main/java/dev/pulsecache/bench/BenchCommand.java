@@ -141,7 +141,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private BenchRun.Traffic getTraffic() {
-    return findsGoodput ? new BenchRun.Traffic.Search(probeCount, testsOverload) : BenchRun.Traffic.WORKLOAD;
+    return findsGoodput
+        ? new BenchRun.Traffic.Search(probeCount, testsOverload)
+        : BenchRun.Traffic.WORKLOAD;
   }
 
   private void checkOptions(Workload workload) {

@@ -162,7 +162,8 @@ record BenchRun(
         offerTraffic(generator, measurements, clock);
       } else {
         search =
-            searchGoodput(options,
+            searchGoodput(
+                options,
                 new ConstantLoadProber(
                     workload, generator, measurements, servers, setup.cpus, clock),
                 injector);
@@ -214,7 +215,8 @@ record BenchRun(
         });
   }
 
-  private GoodputResult searchGoodput(Traffic.Search options, ConstantLoadProber prober, FaultInjector injector)
+  private GoodputResult searchGoodput(
+      Traffic.Search options, ConstantLoadProber prober, FaultInjector injector)
       throws IOException, InterruptedException {
     var searcher = new GoodputSearch(prober, workload.warmupS(), setup.progressLog);
     Integer probeCount = options.probeCount;

@@ -47,7 +47,9 @@ final class ValueVersion {
 
   /** Returns a hash of the settings, and of every file from which {@code loader} can load. */
   static long computeVersion(ApplicationConfig config, ClassLoader loader) throws IOException {
-    var version = new ValueVersion((file, hash) -> hash.putByteArray(Files.readAllBytes(file)), new HashMap<>());
+    var version =
+        new ValueVersion(
+            (file, hash) -> hash.putByteArray(Files.readAllBytes(file)), new HashMap<>());
     version
         .hash
         .putString(Runtime.version().toString())
@@ -61,11 +63,13 @@ final class ValueVersion {
    *
    * @param manifestClassPaths a cache, by jar, that is valid until the hash changes
    */
-  static long hashFileAttributes(ClassLoader loader, Map<Path, String> manifestClassPaths) throws IOException {
+  static long hashFileAttributes(ClassLoader loader, Map<Path, String> manifestClassPaths)
+      throws IOException {
     return new ValueVersion(
             (file, hash) ->
                 hash.putString(
-                    new TreeMap<>(Files.readAttributes(file, "unix:size,ino,ctime")).toString()), manifestClassPaths)
+                    new TreeMap<>(Files.readAttributes(file, "unix:size,ino,ctime")).toString()),
+            manifestClassPaths)
         .hashClassPath(loader);
   }
 
