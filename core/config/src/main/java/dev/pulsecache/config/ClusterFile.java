@@ -78,6 +78,13 @@ public final class ClusterFile {
     return of(copy);
   }
 
+  /** Returns a copy without the top-level field {@code name}. */
+  public ClusterFile withoutField(String name) {
+    Map<String, Object> copy = copyMapping(document);
+    copy.remove(name);
+    return of(copy);
+  }
+
   /**
    * Returns a copy that states {@code store.initial_shards}, so that its shard count may change.
    */

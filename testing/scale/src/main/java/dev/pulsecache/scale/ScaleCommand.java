@@ -265,8 +265,10 @@ public final class ScaleCommand implements Callable<Integer> {
         Math.round(
             workload.resultLimitBytes() * budgetShare / ScaledWorkload.getSizeDivisor(codec));
     long dependencyBytes = Math.round(workload.dependencyLimitBytes() * budgetShare);
+    // With an application, each replica would hash the class path and poll it on a real thread.
     return deployment
         .createClusterFile(directory)
+        .withoutField("application")
         .withField(
             "memory", Map.of("results", resultBytes + "B", "dependencies", dependencyBytes + "B"));
   }
