@@ -362,6 +362,7 @@ public final class GrantorLink extends ProtocolLink {
     int distance = manager.getShardOutageDistance();
     if (distance != sentOutageDistance && supportsVersion(ClusterVersion.V2)) {
       sentOutageDistance = distance;
+      sendBatches(); // R23: reads stop waiting at this frame, so the resumptions precede it.
       send(new Frame.ShardOutage(distance));
     }
   }

@@ -84,7 +84,7 @@ final class HolderLease {
       graceEndNs = stateStartNs + manager.settings.linkTimeoutNs();
     }
     if (next == State.RECOVERING) {
-      outageEndNs = stateStartNs + RenewalWaiters.MAX_OUTAGE_WAIT_NS;
+      outageEndNs = stateStartNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS;
     }
     state = next;
   }
@@ -227,9 +227,9 @@ final class HolderLease {
     return state == State.RECOVERING || state == State.LEAVING || state == State.LATE;
   }
 
-  /** R23: returns whether a renewal is overdue, but for less than a failover may take. */
-  boolean isRecentlyOverdue(long nowNs) {
-    return isOverdue() && nowNs < outageEndNs;
+  /** R23: returns whether the link became late or closed less than a failover ago. */
+  boolean isOutageRecent(long nowNs) {
+    return nowNs < outageEndNs;
   }
 
   boolean isLate() {

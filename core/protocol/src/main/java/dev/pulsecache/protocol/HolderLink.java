@@ -49,6 +49,7 @@ public final class HolderLink extends ProtocolLink {
 
   private boolean isRetired;
   private boolean hasSuspendedEntries;
+  private int resumptionTaskCount;
 
   /** Whether the peer has sent a lease or an answer, unlike a store follower or a dead process. */
   private boolean isConfirmed;
@@ -289,10 +290,9 @@ public final class HolderLink extends ProtocolLink {
       case Frame.Resume resume -> scheduleSuspension(resume.grantIds(), SUSPENDED_BY_INPUT, false);
       case Frame.Ping _ ->
           send(new Frame.HolderPong(HolderMonitor.hasDependentCallers(manager.grantor)));
-      case Frame.ShardOutage outage -> {
-        grantorOutageDistance = outage.distance();
-        manager.requestLeaseRenewal();
-      }
+      // R23: the end of an outage must not overtake the resumptions that precede it.
+      case Frame.ShardOutage outage ->
+          tasks.runAfterEarlierTasks(() -> setGrantorOutageDistance(outage.distance()));
       case Frame.Witness announcement -> peerWitness = announcement;
       case Frame.Fence fence -> {
         var ack = new Frame.FenceAck(fence.fenceId(), fence.height());
@@ -309,6 +309,11 @@ public final class HolderLink extends ProtocolLink {
       }
       default -> rejectFrame(frame);
     }
+  }
+
+  private void setGrantorOutageDistance(int distance) {
+    grantorOutageDistance = distance;
+    manager.requestLeaseRenewal();
   }
 
   private void applyLease(Frame.Lease renewal) {
@@ -438,6 +443,14 @@ public final class HolderLink extends ProtocolLink {
   private void setEntriesSuspended(boolean isSuspended) {
     hasSuspendedEntries = isSuspended;
     scheduleSuspension(entriesByGrantId.keySet().toLongArray(), SUSPENDED_BY_LINK, isSuspended);
+    if (!isSuspended) {
+      resumptionTaskCount++;
+      tasks.runAfterEarlierTasks(
+          () -> {
+            resumptionTaskCount--;
+            manager.requestLeaseRenewal();
+          });
+    }
   }
 
   private void scheduleSuspension(long[] grantIds, int flag, boolean isSet) {
@@ -469,7 +482,8 @@ public final class HolderLink extends ProtocolLink {
     if (group.leaderRead == null) {
       return lease.getState() == State.CURRENT ? grantorOutageDistance + 1 : Frame.ShardOutage.NONE;
     }
-    return lease.isRecentlyOverdue(nowNs) && !entriesByGrantId.isEmpty()
+    boolean isAwaited = lease.isOverdue() || hasSuspendedEntries || resumptionTaskCount > 0;
+    return isAwaited && lease.isOutageRecent(nowNs) && !entriesByGrantId.isEmpty()
         ? 1
         : Frame.ShardOutage.NONE;
   }

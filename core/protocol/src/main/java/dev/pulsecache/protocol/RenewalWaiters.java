@@ -8,19 +8,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R8, R23: reads that have found a valid result whose lease has just lapsed, or that is suspended
+ * R8, R23: reads that have found a valid result whose lease has just lapsed, or a result or an entry that is suspended
  * while a shard changes its leader. They wait, because recomputing every hit at once would add load
  * where leases are already late, and would then wait for the same shard.
  */
 final class RenewalWaiters {
-  /** The longest time that reads wait for a shard, from when its link is late or closed. */
-  static final long MAX_OUTAGE_WAIT_NS = 2_000_000_000L;
-
   /** The wait for a lease that had ended (R19), as a divisor of the link timeout. */
   private static final int IDLE_WAIT_DIVISOR = 4;
 
+  /** The {@code link} is that of an entry, and null for a result. */
   private record Waiter(
-      CachedResponse result,
+      CachedResponse response,
+      @Nullable HolderLink link,
       long lapseTimeoutNs,
       long outageTimeoutNs,
       Consumer<@Nullable CachedResponse> listener) {}
@@ -61,19 +60,25 @@ final class RenewalWaiters {
    *
    * @param restartedNs when this manager last asked for the leases that it had ended
    */
-  boolean tryAdd(
+  boolean tryAddResult(
       CachedResponse result, long restartedNs, Consumer<@Nullable CachedResponse> listener) {
     long nowNs = manager.clock.getMonotonicNs();
     long timeoutNs =
         Math.max(
             manager.leaseLimits.getNs(result.height) + manager.settings.linkTimeoutNs(),
             restartedNs + manager.settings.linkTimeoutNs() / IDLE_WAIT_DIVISOR);
-    var waiter =
-        new Waiter(
-            result,
-            isIntermittent(result.height, nowNs) ? nowNs : timeoutNs,
-            nowNs + MAX_OUTAGE_WAIT_NS,
-            listener);
+    long lapseTimeoutNs = isIntermittent(result.height, nowNs) ? nowNs : timeoutNs;
+    return tryAdd(new Waiter(result, null, lapseTimeoutNs, nowNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, listener), nowNs);
+  }
+
+  /** Like {@link #tryAddResult}, for an entry of {@code link}. It waits only under R23. */
+  boolean tryAddEntry(
+      CachedResponse entry, HolderLink link, Consumer<@Nullable CachedResponse> listener) {
+    long nowNs = manager.clock.getMonotonicNs();
+    return tryAdd(new Waiter(entry, link, nowNs, nowNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, listener), nowNs);
+  }
+
+  private boolean tryAdd(Waiter waiter, long nowNs) {
     if (!shouldWait(waiter, nowNs)) {
       return false;
     }
@@ -83,12 +88,15 @@ final class RenewalWaiters {
   }
 
   private boolean shouldWait(Waiter waiter, long nowNs) {
-    CachedResponse result = waiter.result();
-    boolean isShardAwaited =
-        manager.getShardOutageDistance() <= result.height && nowNs < waiter.outageTimeoutNs();
-    return result.isValid()
-        && !result.hasExpired(manager.clock)
-        && (isShardAwaited || (result.isActive() && nowNs < waiter.lapseTimeoutNs()));
+    CachedResponse response = waiter.response();
+    int outageDistance =
+        waiter.link() == null
+            ? manager.getShardOutageDistance()
+            : waiter.link().getShardOutageDistance(nowNs) - 1;
+    boolean isShardAwaited = outageDistance <= response.height && nowNs < waiter.outageTimeoutNs();
+    return response.isValid()
+        && !response.hasExpired(manager.clock)
+        && (isShardAwaited || (response.isActive() && nowNs < waiter.lapseTimeoutNs()));
   }
 
   boolean isEmpty() {
@@ -99,14 +107,14 @@ final class RenewalWaiters {
   void notifyWaiters(long nowNs) {
     waiters.removeIf(
         waiter -> {
-          boolean isOver = !shouldWait(waiter, nowNs) || waiter.result().isServable(manager.clock);
+          boolean isOver = !shouldWait(waiter, nowNs) || waiter.response().isServable(manager.clock);
           if (isOver) {
             manager.runBeforeFlush(
                 () ->
                     waiter
                         .listener()
                         .accept(
-                            waiter.result().isServable(manager.clock) ? waiter.result() : null));
+                            waiter.response().isServable(manager.clock) ? waiter.response() : null));
           }
           return isOver;
         });

@@ -71,7 +71,9 @@ class ShortLeaseTest {
     suspendView(createKey("leader"));
     chain.gateway.awaitRenewal(VIEW, renewals::add);
 
-    chain.advanceMs(1700);
+    chain.advanceMs(3300);
+    assertThat(renewals).isEmpty();
+    chain.advanceMs(400);
 
     assertThat(renewals).hasSize(1).containsOnlyNulls();
     assertThat(chain.gateway.awaitRenewal(VIEW, renewals::add)).isFalse();
@@ -82,6 +84,37 @@ class ShortLeaseTest {
     suspendView(null);
 
     assertThat(chain.gateway.awaitRenewal(VIEW, renewals::add)).isFalse();
+    assertThat(chain.gateway.awaitEntry(VIEW, renewals::add)).isFalse();
+  }
+
+  @Test
+  void callsWaitForEntriesThatALateShardHasSuspended() {
+    ScriptedLink shard = suspendView(createKey("leader"));
+    assertThat(chain.service.awaitEntry(createKey("row"), renewals::add)).isTrue();
+    assertThat(chain.gateway.awaitEntry(VIEW, renewals::add)).isTrue();
+    chain.advanceMs(500);
+    assertThat(renewals).isEmpty();
+
+    shard.receiveLeaseOfDuration(1100, 1100);
+    chain.advanceMs(40);
+
+    assertThat(renewals)
+        .containsExactly(chain.service.findEntry(createKey("row")), chain.gateway.findEntry(VIEW))
+        .doesNotContainNull();
+  }
+
+  @Test
+  void outageEndsOnlyWhenItsResultsHaveResumed() {
+    ScriptedLink shard = suspendView(createKey("leader"));
+    chain.service.awaitRenewal(VIEW, renewals::add);
+    chain.gateway.awaitRenewal(VIEW, renewals::add);
+    // Earlier work delays the resumption by one slice.
+    chain.service.work.addAction(1 << 20, () -> {});
+
+    shard.receiveLeaseOfDuration(1100, 1100);
+    chain.advanceMs(40);
+
+    assertThat(renewals).hasSize(2).doesNotContainNull();
   }
 
   @Test

@@ -45,7 +45,7 @@ final class ServiceInstance implements Server {
             process.getClock(), settings, limits, cluster.random.nextLong(Long.MAX_VALUE));
     this.loop = new ManagerLoop(cluster, process, manager, limits);
     this.client = new SimulatedCaller(cluster, manager, loop);
-    this.outgoingReads = new CheckedCoalescer(cluster, process, client::sendRequest);
+    this.outgoingReads = new CheckedCoalescer(cluster, process, this::sendRead);
     this.incomingReads = new CheckedCoalescer(cluster, process, this::executeRead);
     cluster.witnesses.addInstance(this);
     manager.setGuardThreshold(cluster.profile.guardThreshold());
@@ -89,20 +89,32 @@ final class ServiceInstance implements Server {
 
   private void executeRead(CallNode call, Consumer<Outcome> listener) {
     Runnable handler = () -> new SimulatedHandlerRun(this, (ServiceCall) call, listener).start();
-    int startVersion = cluster.freshness.getVersion();
-    Consumer<@Nullable CachedResponse> onRenewed =
-        renewed -> {
-          if (renewed == null) {
-            handler.run();
-          } else {
-            cluster.coverage.increment(Path.HIT_AFTER_RENEWAL);
-            cluster.freshness.checkAnswer(process, call, renewed, startVersion);
-            listener.accept(renewed);
-          }
-        };
-    if (!manager.awaitRenewal(call.key(), onRenewed)) {
+    if (!manager.awaitRenewal(
+        call.key(), createRenewalListener(call, Path.HIT_AFTER_RENEWAL, listener, handler))) {
       handler.run();
     }
+  }
+
+  private void sendRead(CallNode call, Consumer<Outcome> listener) {
+    Runnable request = () -> client.sendRequest(call, listener);
+    if (!manager.awaitEntry(
+        call.key(), createRenewalListener(call, Path.ENTRY_HIT_AFTER_OUTAGE, listener, request))) {
+      request.run();
+    }
+  }
+
+  private Consumer<@Nullable CachedResponse> createRenewalListener(
+      CallNode call, Path hitPath, Consumer<Outcome> listener, Runnable onMiss) {
+    int startVersion = cluster.freshness.getVersion();
+    return renewed -> {
+      if (renewed == null) {
+        onMiss.run();
+      } else {
+        cluster.coverage.increment(hitPath);
+        cluster.freshness.checkAnswer(process, call, renewed, startVersion);
+        listener.accept(renewed);
+      }
+    };
   }
 
   private void serveRead(CallNode call, Consumer<Outcome> listener) {

@@ -1,5 +1,6 @@
 package dev.pulsecache.store.client;
 
+import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
@@ -14,10 +15,12 @@ import java.util.List;
  */
 final class WaitingCalls {
   private static final int MAX_CALL_COUNT = 32_768;
-  private static final long FAILOVER_TIMEOUT_NS = 2_000_000_000L;
 
   /** A call with a long timeout, such as a tool's, waits through an outage of this share of it. */
   private static final double TIMEOUT_SHARE = 0.4;
+
+  /** The rest of a call's timeout is left for its handler, which may have a fallback. */
+  private static final double MAX_TIMEOUT_SHARE = 0.9;
 
   private static final long IDLE_TIMEOUT_NS = 10_000_000_000L;
 
@@ -50,7 +53,9 @@ final class WaitingCalls {
     lastUseNs = nowNs;
     long timeoutNs = call.getDeadlineNs() - nowNs;
     long failAtNs =
-        outageStartNs + Math.max(FAILOVER_TIMEOUT_NS, (long) (TIMEOUT_SHARE * timeoutNs));
+        Math.min(
+            outageStartNs + Math.max(LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, (long) (TIMEOUT_SHARE * timeoutNs)),
+            nowNs + (long) (MAX_TIMEOUT_SHARE * timeoutNs));
     if (nowNs >= failAtNs || entries.size() >= MAX_CALL_COUNT) {
       call.complete(failure);
     } else {
