@@ -151,12 +151,14 @@ public final class CacheManager extends Manager {
   public boolean awaitRenewal(CallKey key, Consumer<@Nullable CachedResponse> listener) {
     restartLeases();
     CachedResponse result = grantor.results.find(key);
-    return result != null && !hasFailed() && renewalWaiters.tryAddResult(result, restartedNs, listener);
+    return result != null
+        && !hasFailed()
+        && renewalWaiters.tryAddResult(result, restartedNs, listener);
   }
 
   /**
-   * Like {@link #awaitRenewal}, for a call for which {@link #findEntry} returned null. It waits only
-   * while a shard beneath the entry changes its leader (R23).
+   * Like {@link #awaitRenewal}, for a call for which {@link #findEntry} returned null. It waits
+   * only while a shard beneath the entry changes its leader (R23).
    */
   public boolean awaitEntry(CallKey key, Consumer<@Nullable CachedResponse> listener) {
     CachedResponse entry = holder.entries.find(key);

@@ -20,8 +20,8 @@ public record LeaseSettings(
       new LeaseSettings(4_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
 
   /**
-   * R23: for how long a shard without a leader delays calls before it fails them. It leaves a second
-   * of the default request timeout. See journal/shard-outage-wait.md.
+   * R23: for how long a shard without a leader delays calls before it fails them. It leaves a
+   * second of the default request timeout. See journal/shard-outage-wait.md.
    */
   public static final long SHARD_OUTAGE_TIMEOUT_NS = 4_000_000_000L;
 

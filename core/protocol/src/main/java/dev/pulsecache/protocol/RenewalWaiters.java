@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R8, R23: reads that have found a valid result whose lease has just lapsed, or a result or an entry that is suspended
- * while a shard changes its leader. They wait, because recomputing every hit at once would add load
- * where leases are already late, and would then wait for the same shard.
+ * R8, R23: reads that have found a valid result whose lease has just lapsed, or a result or an
+ * entry that is suspended while a shard changes its leader. They wait, because recomputing every
+ * hit at once would add load where leases are already late, and would then wait for the same shard.
  */
 final class RenewalWaiters {
   /** The wait for a lease that had ended (R19), as a divisor of the link timeout. */
@@ -68,14 +68,19 @@ final class RenewalWaiters {
             manager.leaseLimits.getNs(result.height) + manager.settings.linkTimeoutNs(),
             restartedNs + manager.settings.linkTimeoutNs() / IDLE_WAIT_DIVISOR);
     long lapseTimeoutNs = isIntermittent(result.height, nowNs) ? nowNs : timeoutNs;
-    return tryAdd(new Waiter(result, null, lapseTimeoutNs, nowNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, listener), nowNs);
+    return tryAdd(
+        new Waiter(
+            result, null, lapseTimeoutNs, nowNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, listener),
+        nowNs);
   }
 
   /** Like {@link #tryAddResult}, for an entry of {@code link}. It waits only under R23. */
   boolean tryAddEntry(
       CachedResponse entry, HolderLink link, Consumer<@Nullable CachedResponse> listener) {
     long nowNs = manager.clock.getMonotonicNs();
-    return tryAdd(new Waiter(entry, link, nowNs, nowNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, listener), nowNs);
+    return tryAdd(
+        new Waiter(entry, link, nowNs, nowNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, listener),
+        nowNs);
   }
 
   private boolean tryAdd(Waiter waiter, long nowNs) {
@@ -107,14 +112,17 @@ final class RenewalWaiters {
   void notifyWaiters(long nowNs) {
     waiters.removeIf(
         waiter -> {
-          boolean isOver = !shouldWait(waiter, nowNs) || waiter.response().isServable(manager.clock);
+          boolean isOver =
+              !shouldWait(waiter, nowNs) || waiter.response().isServable(manager.clock);
           if (isOver) {
             manager.runBeforeFlush(
                 () ->
                     waiter
                         .listener()
                         .accept(
-                            waiter.response().isServable(manager.clock) ? waiter.response() : null));
+                            waiter.response().isServable(manager.clock)
+                                ? waiter.response()
+                                : null));
           }
           return isOver;
         });

@@ -44,7 +44,13 @@ final class RecoveryCheck {
 
   /** One lease for the grants of dead holders, and one for a handover or drain that awaits them. */
   static long getRecoveryTimeNs(Cluster cluster) {
-    return 2 * cluster.scenario.maxLeaseNs;
+    return 2 * getMaxLeaseNs(cluster);
+  }
+
+  private static long getMaxLeaseNs(Cluster cluster) {
+    return cluster.profile.hasMixedLeases()
+        ? cluster.scenario.maxLeaseNs
+        : cluster.scenario.leases.getFirst().leaseDurationNs();
   }
 
   void run() {
@@ -134,7 +140,7 @@ final class RecoveryCheck {
    * most one lease. So this retries the reads.
    */
   private void checkHitsResume() {
-    long maxRetryCount = Math.ceilDiv(cluster.scenario.maxLeaseNs, RETRY_INTERVAL_NS);
+    long maxRetryCount = Math.ceilDiv(getMaxLeaseNs(cluster), RETRY_INTERVAL_NS);
     List<ServiceCall> missingCalls = new ArrayList<>(cluster.graph.getServiceCalls());
     for (int retryCount = 0; ; retryCount++) {
       if (missingCalls.removeIf(call -> readAndCheckHit(call) || !isHitRequired(call))) {

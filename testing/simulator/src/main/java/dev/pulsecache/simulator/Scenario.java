@@ -25,7 +25,7 @@ enum Scenario {
   /** Every process has the first, unless leases are mixed. */
   final List<LeaseSettings> leases;
 
-  /** The longest lease of any process. Fault durations and recovery bounds are multiples of it. */
+  /** The longest of {@link #leases}. Fault durations are multiples of it. */
   final long maxLeaseNs;
 
   final boolean hasOutages;

@@ -11,6 +11,7 @@ import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Resend;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.transport.IoLoop;
@@ -301,13 +302,32 @@ public final class Caller {
   private final class CoalescerDriver implements Coalescer.Driver<Call<?>> {
     @Override
     public void start(Coalescer.Execution<Call<?>> execution) {
-      // A response may have been installed since the call missed on its handler's thread.
-      Outcome cached = manager.findEntry(execution.getKey());
-      if (cached != null
-          && execution.getReads().getFirst().scope.policy.mode().cacheUse() != CacheUse.SHADOW) {
-        coalescer.complete(execution, cached);
+      if (execution.getReads().getFirst().scope.policy.mode().cacheUse() == CacheUse.SHADOW) {
+        sendRequest(execution);
         return;
       }
+      // A response may have been installed since the call missed on its handler's thread.
+      CachedResponse cached = manager.findEntry(execution.getKey());
+      if (cached == null
+          && manager.awaitEntry(execution.getKey(), entry -> continueExecution(execution, entry))) {
+        for (Call<?> call : execution.getReads()) {
+          call.scope.policy.congestionListener().accept(CongestionSource.LEASE);
+        }
+      } else {
+        continueExecution(execution, cached);
+      }
+    }
+
+    private void continueExecution(
+        Coalescer.Execution<Call<?>> execution, @Nullable CachedResponse entry) {
+      if (entry == null) {
+        sendRequest(execution);
+      } else {
+        coalescer.complete(execution, entry);
+      }
+    }
+
+    private void sendRequest(Coalescer.Execution<Call<?>> execution) {
       List<Call<?>> calls = execution.getReads();
       Call<?> first = calls.getFirst();
       first.execution = execution;

@@ -54,7 +54,9 @@ final class WaitingCalls {
     long timeoutNs = call.getDeadlineNs() - nowNs;
     long failAtNs =
         Math.min(
-            outageStartNs + Math.max(LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, (long) (TIMEOUT_SHARE * timeoutNs)),
+            outageStartNs
+                + Math.max(
+                    LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS, (long) (TIMEOUT_SHARE * timeoutNs)),
             nowNs + (long) (MAX_TIMEOUT_SHARE * timeoutNs));
     if (nowNs >= failAtNs || entries.size() >= MAX_CALL_COUNT) {
       call.complete(failure);
