@@ -25,6 +25,7 @@
     <module>integrations/postgres</module>
     <module>integrations/sidecar</module>
     <module>integrations/spring</module>
+    <module>integrations/spring-grpc</module>
     <module>server/dashboard</module>
     <module>server/launcher</module>
     <module>server/cli</module>

@@ -73,6 +73,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-spring-boot-starter-grpc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
         <artifactId>pulse-kubernetes</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -74,6 +74,20 @@ Generated messages lie in the application's packages, but assign their own field
 on any shared instance. Deriving `trusted_calls` from the descriptors would have trusted shared builders too, and missed the messages of
 callees. Instead an allowlist entry can cover the direct subtypes of a class, and those are not instrumented.
 
+## Spring Boot: a separate starter that recognizes Boot's own builders
+
+Spring Boot builds the server and the channels from its properties, in classes that are not public, so `PulseGrpc`'s builders cannot replace
+them without a second copy of its TLS and target settings. A global client interceptor cannot be the cache either: it does not learn the
+channel's name, a channel's own interceptors run after it, and the checks cannot look inside a `ManagedChannel`.
+
+Boot gives each service its interceptors before it adds the service to the builder, so the starter wraps the finished definition. For a
+channel it collects the interceptors that Boot selects, and puts them in front of the router. What remains invisible is a customizer's
+`builder.intercept`, so any customizer bean turns that side's cache off. It is a separate module because Boot's gRPC jars configure
+themselves in every application that has them. Two things failed: `PulseGrpc` needed the shaded Netty in order to be loaded, which Boot does not bring, and Spring's
+composite exception handler holds an array, which the checks refuse in a shared object (found by reading them).
+
+Repositories are not tracked in a gRPC method, because the HTTP starter's scopes and thread keys belong to another profile of the checks.
+
 ## The sidecar: Netty's HTTP/2, not grpc-java
 
 The sidecar is on the class path of every launched process, so grpc-java there would be visible to all applications. Frames also keep

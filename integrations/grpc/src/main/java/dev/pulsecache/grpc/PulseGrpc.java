@@ -22,7 +22,6 @@ import io.grpc.ManagedChannelBuilder;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsChannelCredentials;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.file.Path;
@@ -41,7 +40,7 @@ public final class PulseGrpc implements AutoCloseable {
   final CodePolicy policy;
   private final AtomicBoolean hasServer = new AtomicBoolean();
 
-  private PulseGrpc(EmbeddedInstance instance) {
+  PulseGrpc(EmbeddedInstance instance) {
     this.instance = instance;
     this.node = instance.node();
     this.settings =
@@ -81,7 +80,7 @@ public final class PulseGrpc implements AutoCloseable {
       throw new IllegalStateException(
           "the instance " + instance.config().id() + " has a server already");
     }
-    return new CachingServerBuilder(this, NettyServerBuilder.forAddress(address, credentials));
+    return new CachingServerBuilder(this, address, credentials);
   }
 
   /**
@@ -94,8 +93,7 @@ public final class PulseGrpc implements AutoCloseable {
    */
   public ManagedChannelBuilder<?> newChannelBuilder(
       String service, String target, ChannelCredentials credentials) {
-    if (!(credentials instanceof InsecureChannelCredentials
-        || credentials instanceof TlsChannelCredentials)) {
+    if (!isTransportOnly(credentials)) {
       throw new InvalidInputException(
           "credentials: expected InsecureChannelCredentials or TlsChannelCredentials, not %s; set call credentials on the stub"
               .formatted(credentials.getClass().getSimpleName()));
@@ -134,6 +132,11 @@ public final class PulseGrpc implements AutoCloseable {
     } finally {
       instance.host().close();
     }
+  }
+
+  static boolean isTransportOnly(ChannelCredentials credentials) {
+    return credentials instanceof InsecureChannelCredentials
+        || credentials instanceof TlsChannelCredentials;
   }
 
   IoLoop getLoop() {

@@ -33,7 +33,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   final ServiceNode serviceNode;
   final InstanceConfig instance;
 
-  private final EmbeddedInstance embedded;
+  final EmbeddedInstance embedded;
   private final ProcessHost host;
   private final List<MeterRegistry> registries = new CopyOnWriteArrayList<>();
   private final Map<String, MethodEndpoint> endpointsByMethodName = new ConcurrentHashMap<>();

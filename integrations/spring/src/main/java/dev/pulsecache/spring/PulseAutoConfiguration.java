@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.bridge.EmbeddedInstance;
 import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.sidecar.api.HttpService;
@@ -73,6 +74,12 @@ public final class PulseAutoConfiguration {
                   }
                 });
     return node;
+  }
+
+  /** For the gRPC starter. As a default candidate, it would bind its meters a second time. */
+  @Bean(defaultCandidate = false)
+  EmbeddedInstance pulseInstance(EmbeddedNode node) {
+    return node.embedded;
   }
 
   @Bean
