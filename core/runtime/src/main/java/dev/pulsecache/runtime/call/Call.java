@@ -108,9 +108,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     R value;
     if (kind == RequestKind.WRITE) {
       value = decodeOutcome();
-      scope.countValue(value, body.length);
+      scope.getMemory().addValue(value, body.length);
     } else {
-      value = scope.decodeCharged(callee.name, body, this::decodeOutcome);
+      value = scope.getMemory().decodeCharged(callee.name, body, this::decodeOutcome);
     }
     isCharged = true;
     return value;

@@ -1,7 +1,5 @@
 package dev.pulsecache.runtime.call;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
@@ -39,19 +37,14 @@ public final class CallScope {
 
   final CallWaiter waiter;
   final CallWindow window = new CallWindow();
-  private final ReceivedValues receivedValues = new ReceivedValues();
-
-  /** Null for calls that belong to no handler, whose scope may never be closed. */
-  private final ResponseBudget.@Nullable Account account;
-
-  /** The accounts of shared values. It grows under the lock, until the scope is closed. */
-  private final List<ResponseBudget.Account> heldAccounts = new ArrayList<>();
+  final ReceivedValues receivedValues = new ReceivedValues();
+  private final RunMemory memory;
 
   @GuardedBy("this")
   private final ReadSet readSet;
 
   @GuardedBy("this")
-  private final List<Call<?>> calls = new ArrayList<>();
+  private final SentCalls calls = new SentCalls();
 
   @GuardedBy("this")
   private @Nullable List<Runnable> deferredCalls;
@@ -67,13 +60,6 @@ public final class CallScope {
 
   /** Null unless the run's output may be compared with a cached one. */
   private final @Nullable AuditReads auditReads;
-
-  @GuardedBy("this")
-  private long pageBytes;
-
-  /** What the discarded elements of {@link #calls} hold. */
-  @GuardedBy("this")
-  private long discardedBytes;
 
   private final @Nullable HandlerThread handlerThread;
   private volatile boolean isClosed;
@@ -96,7 +82,7 @@ public final class CallScope {
     this(caller, handlerThread, policy, null);
   }
 
-  /** Creates a scope that releases {@code account} in {@link #releaseMemory}. */
+  /** Creates a scope whose {@link #getMemory memory} is counted in {@code account}. */
   public CallScope(
       Caller caller,
       @Nullable HandlerThread handlerThread,
@@ -104,7 +90,7 @@ public final class CallScope {
       ResponseBudget.@Nullable Account account) {
     this.caller = caller;
     this.waiter = new CallWaiter(handlerThread);
-    this.account = account;
+    this.memory = new RunMemory(account, () -> markUnsaved(UnsavedReason.ERROR));
     this.policy = policy;
     this.auditReads =
         switch (policy.mode()) {
@@ -118,6 +104,10 @@ public final class CallScope {
     if (auditReads != null) {
       readSet.setAnswers(auditReads.firstOutcomes);
     }
+  }
+
+  public RunMemory getMemory() {
+    return memory;
   }
 
   /** Returns the request's W3C trace context, for an integration to pass on. */
@@ -188,7 +178,7 @@ public final class CallScope {
       caller.loop.execute(() -> caller.auditHit(call, entry));
     }
     if (decoded == null || shared == null) {
-      return new EncodedHit<>(callee, entry, decoder);
+      return new EncodedHit<>(this, callee, entry, decoder);
     }
     receivedValues.addValue(shared, entry.body(), decoded);
     return new CompletedCall<>(shared);
@@ -198,11 +188,11 @@ public final class CallScope {
       Callee callee, CallKey key, Outcome hit, @Nullable DecodedValue decoded) {
     checkOpen();
     addInput(key, hit);
-    chargeOrThrow(
+    memory.chargeBytes(
         callee.name,
         ResponseBudget.HIT_OVERHEAD_BYTES + (decoded != null ? 0L : hit.body().length));
-    if (decoded != null && account != null) {
-      throwIfRefused(callee.name, decoded.tryRetain(account.share, heldAccounts));
+    if (decoded != null) {
+      memory.chargeSharedValue(callee.name, decoded);
     }
     callee.counters.recordHit(hit);
     TraceSpan span = startSpan(callee);
@@ -225,75 +215,9 @@ public final class CallScope {
         callee.name, callTraceContext == null ? policy.traceContext() : callTraceContext);
   }
 
-  private void chargeOrThrow(String sourceName, long byteCount) {
-    throwIfRefused(sourceName, account == null ? null : account.tryCharge(byteCount));
-  }
-
-  private void throwIfRefused(String sourceName, @Nullable Outcome refusal) {
-    if (refusal != null) {
-      markUnsaved(UnsavedReason.ERROR);
-      throw Failures.toException(sourceName, refusal.status(), refusal.body());
-    }
-  }
-
-  /**
-   * Returns the value that {@code decoder} makes of {@code body}, and counts it until {@link
-   * #releaseMemory}. Throws {@link ServiceException} if it does not fit.
-   */
-  public <R> R decodeCharged(String sourceName, byte[] body, Supplier<R> decoder) {
-    R value = decodeReserved(sourceName, body, decoder);
-    chargeValue(sourceName, value, body.length);
-    return value;
-  }
-
   /** Returns what {@code codec.encode(value)} returns, if possible without encoding it. */
   public <R> byte[] encodeOutput(Codec<R> codec, R value) {
     return receivedValues.encodeValue(codec, value);
-  }
-
-  /** Like {@link #decodeCharged}, for a value that is already decoded. */
-  public void chargeValue(String sourceName, @Nullable Object value, long encodedLength) {
-    if (account != null) {
-      chargeOrThrow(sourceName, ValueSize.measureBytes(value, encodedLength));
-    }
-  }
-
-  /**
-   * Like {@link #chargeValue}, for a scan or one of its pages. A handler that reads many has
-   * usually dropped the earlier ones, so together they count only up to a limit, or as much as the
-   * largest.
-   */
-  public void chargePage(String sourceName, Object page, long encodedLength) {
-    if (account != null) {
-      long byteCount = ValueSize.measureBytes(page, encodedLength);
-      synchronized (this) {
-        long totalBytes =
-            Math.max(byteCount, Math.min(pageBytes + byteCount, account.getMaxPageBytes()));
-        chargeOrThrow(sourceName, Math.max(0, totalBytes - pageBytes));
-        pageBytes = Math.max(pageBytes, totalBytes);
-      }
-    }
-  }
-
-  /** Counts the decoded result of a write, which cannot be refused. */
-  void countValue(@Nullable Object value, long encodedLength) {
-    if (account != null) {
-      account.addBytes(ValueSize.measureBytes(value, encodedLength));
-    }
-  }
-
-  /** Keeps many threads from decoding at once what would not fit afterwards. */
-  private <R> R decodeReserved(String sourceName, byte[] body, Supplier<R> decoder) {
-    if (account == null) {
-      return decoder.get();
-    }
-    long reservedBytes = Math.min(ValueSize.estimateBytes(body), account.getMaxEstimateBytes());
-    chargeOrThrow(sourceName, reservedBytes);
-    try {
-      return decoder.get();
-    } finally {
-      account.addBytes(-reservedBytes);
-    }
   }
 
   private <R> CallFuture<R> answerFromProbe(
@@ -345,11 +269,11 @@ public final class CallScope {
     }
     synchronized (this) {
       checkOpen();
-      chargeOrThrow(call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
+      memory.chargeBytes(call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
       call.span = startSpan(call.callee);
       call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
       call.isSaveOptional = call.kind == RequestKind.READ && !isSaveable();
-      calls.add(call);
+      calls.addCall(call);
     }
     caller.loop.execute(call);
     return call;
@@ -393,24 +317,13 @@ public final class CallScope {
    * reference. A write that may have had an effect is kept, because it decides the run's status.
    */
   public synchronized void discardCall(CallFuture<?> future) {
-    if (account == null || isClosed || !allowsWrites()) {
+    if (!memory.isLimited() || isClosed || !allowsWrites()) {
       return;
     }
-    if (future instanceof EncodedHit<?> encoded) {
-      account.addBytes(-encoded.hit.body().length);
-    } else if (future instanceof Call<?> call) {
-      Outcome outcome = requireNonNull(call.outcome);
-      if (call.mayHaveEffect()) {
-        return;
-      }
-      call.isDiscarded = true;
-      discardedBytes += (long) call.key.getArgument().length + outcome.body().length;
-      // Amortizes the pass over all calls.
-      if (discardedBytes >= (long) calls.size() * ResponseBudget.CALL_OVERHEAD_BYTES) {
-        calls.removeIf(other -> other.isDiscarded);
-        account.addBytes(-discardedBytes);
-        discardedBytes = 0;
-      }
+    if (future instanceof EncodedHit<?> hit) {
+      memory.addBytes(-hit.getBodyLength());
+    } else if (future instanceof Call<?> call && !call.mayHaveEffect()) {
+      memory.addBytes(-calls.discardCall(call));
     }
   }
 
@@ -446,10 +359,10 @@ public final class CallScope {
   /** Event loop only. */
   void completeCall(Call<?> call, Outcome received) {
     Outcome refusal = null;
-    if (account != null && call.kind == RequestKind.WRITE) {
-      account.addBytes(received.body().length); // It has had its effect.
-    } else if (account != null && !isClosed) {
-      refusal = account.tryCharge(received.body().length);
+    if (call.kind == RequestKind.WRITE) {
+      memory.addBytes(received.body().length); // It has had its effect.
+    } else if (!isClosed) {
+      refusal = memory.tryCharge(received.body().length);
     }
     call.outcome = refusal == null ? received : refusal;
     hasUnsavedResponse |= call.outcome instanceof Outcome.Unsaved;
@@ -563,19 +476,6 @@ public final class CallScope {
     return failures;
   }
 
-  /** Counts the handler's output until {@link #releaseMemory}. Returns its refusal, or null. */
-  public @Nullable Outcome chargeOutput(int byteCount) {
-    return account == null ? null : account.tryCharge(byteCount);
-  }
-
-  /** Returns the run's share of the response budget. Call it after {@link #close}. */
-  public void releaseMemory() {
-    if (account != null) {
-      account.release();
-      heldAccounts.forEach(ResponseBudget.Account::release);
-    }
-  }
-
   /** Refuses further calls and returns what the handler consumed. */
   public synchronized ReadSet close() {
     isClosed = true;
@@ -621,39 +521,7 @@ public final class CallScope {
   }
 
   private synchronized List<Call<?>> getWrites() {
-    calls.removeIf(call -> call.kind != RequestKind.WRITE);
-    return calls;
-  }
-
-  /** A hit that is decoded when it is joined. */
-  private final class EncodedHit<R> implements CallFuture<R> {
-    private final Callee callee;
-    private final CachedResponse hit;
-    private final ResponseDecoder<R> decoder;
-    private boolean isCharged;
-
-    EncodedHit(Callee callee, CachedResponse hit, ResponseDecoder<R> decoder) {
-      this.callee = callee;
-      this.hit = hit;
-      this.decoder = decoder;
-    }
-
-    @Override
-    public R join() {
-      R value = decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
-      if (!isCharged && !decoder.isIntermediate()) {
-        int length = hit.body().length;
-        long byteCount = ValueSize.measureBytes(value, length);
-        chargeOrThrow(callee.name, Math.max(0, byteCount - length));
-        isCharged = true;
-        if (decoder.isShareable(value)) {
-          var shared = new DecodedValue(decoder, value, byteCount);
-          hit.setAttachment(shared);
-          receivedValues.addValue(value, hit.body(), shared);
-        }
-      }
-      return value;
-    }
+    return calls.retainWrites();
   }
 
   private record CompletedCall<R>(R value) implements CallFuture<R> {

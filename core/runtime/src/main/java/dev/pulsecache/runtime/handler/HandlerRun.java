@@ -174,7 +174,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       body = Failures.CANCELLED.body();
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
-    scope.releaseMemory();
+    scope.getMemory().release();
     runningHandlers.removeRun(this, isOverdue);
     listener.onFinished(status, requireNonNull(body), readSet);
   }
@@ -202,7 +202,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     if (endpoint.isWrite()) {
       finishWrites();
     } else {
-      Outcome refusal = scope.chargeOutput(body.length);
+      Outcome refusal = scope.getMemory().tryCharge(body.length);
       if (refusal != null) {
         status = refusal.status();
         body = refusal.body();
@@ -238,7 +238,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     Q request;
     try {
       request =
-          scope.decodeCharged(
+          scope.getMemory().decodeCharged(
               endpoint.getName(), key.getArgument(), () -> decodeRequest(registration.endpoint()));
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());

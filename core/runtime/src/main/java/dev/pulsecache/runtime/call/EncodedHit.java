@@ -1,0 +1,41 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.protocol.CachedResponse;
+
+/** A hit that is decoded when it is joined. It leaves an immutable value for later hits. */
+final class EncodedHit<R> implements CallFuture<R> {
+  private final CallScope scope;
+  private final Callee callee;
+  private final CachedResponse hit;
+  private final ResponseDecoder<R> decoder;
+  private boolean isCharged;
+
+  EncodedHit(CallScope scope, Callee callee, CachedResponse hit, ResponseDecoder<R> decoder) {
+    this.scope = scope;
+    this.callee = callee;
+    this.hit = hit;
+    this.decoder = decoder;
+  }
+
+  int getBodyLength() {
+    return hit.body().length;
+  }
+
+  @Override
+  public R join() {
+    RunMemory memory = scope.getMemory();
+    R value = memory.decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
+    if (!isCharged && !decoder.isIntermediate()) {
+      long byteCount = ValueSize.measureBytes(value, getBodyLength());
+      memory.chargeBytes(callee.name, Math.max(0, byteCount - getBodyLength()));
+      isCharged = true;
+      if (decoder.isShareable(value)) {
+        var shared = new DecodedValue(decoder, value, byteCount);
+        hit.setAttachment(shared);
+        scope.receivedValues.addValue(value, hit.body(), shared);
+      }
+    }
+    return value;
+  }
+}
