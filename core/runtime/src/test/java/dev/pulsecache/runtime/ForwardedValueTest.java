@@ -49,11 +49,11 @@ class ForwardedValueTest {
   }
 
   @Test
-  void unchangedValueSharesItsBytesFromTheFirstHit() {
+  void unchangedValueSharesItsBytesFromTheMiss() {
     List<byte[]> bodies = fetchBodies(Page.class, new Page(1, TEXT), page -> page);
 
     assertThat(bodies.getFirst()).asString(UTF_8).isEqualTo(PAGE_JSON);
-    assertThat(bodies.getLast()).isEqualTo(bodies.getFirst()).isSameAs(bodies.get(1));
+    assertThat(bodies.getLast()).isSameAs(bodies.getFirst()).isSameAs(bodies.get(1));
   }
 
   @Test

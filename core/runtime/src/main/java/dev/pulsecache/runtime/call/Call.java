@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
@@ -111,6 +112,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       scope.getMemory().addValue(value, body.length);
     } else {
       value = scope.getMemory().decodeCharged(callee.name, body, this::decodeOutcome);
+      if (outcome instanceof CachedResponse) {
+        scope.receivedValues.addValue(value, body, null);
+      }
     }
     isCharged = true;
     return value;

@@ -269,7 +269,8 @@ public final class CallScope {
     }
     synchronized (this) {
       checkOpen();
-      memory.chargeBytes(call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
+      memory.chargeBytes(
+          call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
       call.span = startSpan(call.callee);
       call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
       call.isSaveOptional = call.kind == RequestKind.READ && !isSaveable();

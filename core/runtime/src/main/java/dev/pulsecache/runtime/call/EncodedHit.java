@@ -25,7 +25,8 @@ final class EncodedHit<R> implements CallFuture<R> {
   @Override
   public R join() {
     RunMemory memory = scope.getMemory();
-    R value = memory.decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
+    R value =
+        memory.decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
     if (!isCharged && !decoder.isIntermediate()) {
       long byteCount = ValueSize.measureBytes(value, getBodyLength());
       memory.chargeBytes(callee.name, Math.max(0, byteCount - getBodyLength()));

@@ -10,23 +10,24 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached immutable values that one handler run has received, with their bytes. If the handler
- * returns one of them, its response shares those bytes and is not encoded. That requires them to be
- * what encoding would give, so the response never depends on whether they were shared: a field that
- * only the callee's version knows is dropped as usual. Thread-safe. See journal/compiled-json.md.
+ * The cached values that one handler run has received, with their bytes. If the handler returns one
+ * of them, its response shares those bytes. That requires them to be what encoding would give, so
+ * the response never depends on whether they were shared: a field that only the callee's version
+ * knows is dropped as usual. A {@link DecodedValue} is encoded and compared only once. Thread-safe.
+ * See journal/compiled-json.md.
  */
 final class ReceivedValues {
   /** Encoding a shorter value costs no more than recording it. */
   private static final int MIN_BODY_BYTES = 256;
 
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
-  private record Source(@Nullable Object value, byte[] body, DecodedValue shared) {}
+  private record Source(@Nullable Object value, byte[] body, @Nullable DecodedValue shared) {}
 
   @GuardedBy("this")
   private @Nullable List<Source> sources;
 
-  /** Records the value of {@code shared}. */
-  void addValue(@Nullable Object value, byte[] body, DecodedValue shared) {
+  /** Records the value of {@code body}. {@code shared} is null unless hits share that value. */
+  void addValue(@Nullable Object value, byte[] body, @Nullable DecodedValue shared) {
     if (body.length >= MIN_BODY_BYTES) {
       // The store returns a row in an Optional.
       Object content = value instanceof Optional<?> optional ? optional.orElse(null) : value;
@@ -46,12 +47,15 @@ final class ReceivedValues {
     if (source == null) {
       return codec.encode(value);
     }
-    if (!source.shared.isExact) {
+    DecodedValue shared = source.shared;
+    if (shared == null || !shared.isExact) {
       byte[] bytes = codec.encode(value);
       if (!Arrays.equals(bytes, source.body)) {
         return bytes;
       }
-      source.shared.isExact = true;
+      if (shared != null) {
+        shared.isExact = true;
+      }
     }
     return source.body;
   }

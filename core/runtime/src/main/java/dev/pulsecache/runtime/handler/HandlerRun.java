@@ -238,8 +238,12 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     Q request;
     try {
       request =
-          scope.getMemory().decodeCharged(
-              endpoint.getName(), key.getArgument(), () -> decodeRequest(registration.endpoint()));
+          scope
+              .getMemory()
+              .decodeCharged(
+                  endpoint.getName(),
+                  key.getArgument(),
+                  () -> decodeRequest(registration.endpoint()));
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;

@@ -91,7 +91,9 @@ final class ScopedStore implements StoreWriter {
       List<ScanAnswer> shardAnswers = answers.join();
       Page<V> page = Scans.mergeAnswers(prefix, request, shardAnswers);
       if (!isCharged.get()) {
-        scope.getMemory().chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
+        scope
+            .getMemory()
+            .chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
       }
       isCharged.set(true);
       return page;
