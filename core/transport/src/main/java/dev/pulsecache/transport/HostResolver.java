@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the hosts to which a process connects. Concurrent connections share one lookup. While
- * the name server is slow or failing, they use its last answer; the handshake checks the peer.
- * Thread-safe.
+ * the name server is slow or failing, and for a minute after it starts to deny the name, they use its
+ * last answer; the handshake checks the peer. Thread-safe.
  */
 final class HostResolver {
   /** See {@link SystemResolver#resolveHost}. */
@@ -24,6 +23,7 @@ final class HostResolver {
   }
 
   private static final long FALLBACK_DELAY_NS = 1_000_000_000;
+  private static final long DENIAL_TIMEOUT_NS = 60_000_000_000L;
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("pulse-resolver").daemon().factory());
 
@@ -31,6 +31,11 @@ final class HostResolver {
   private final Map<String, CompletableFuture<InetAddress>> latestLookups =
       new ConcurrentHashMap<>();
   private final Map<String, InetAddress> lastAnswers = new ConcurrentHashMap<>();
+
+  /** By host. Unlike a last answer, it is no evidence of where the name leads. */
+  private final Map<String, Denial> denials = new ConcurrentHashMap<>();
+
+  private record Denial(InetAddress previousAnswer, long startNs) {}
 
   HostResolver(Lookup lookup) {
     this.lookup = lookup;
@@ -67,13 +72,22 @@ final class HostResolver {
     try {
       InetAddress answer = lookup.resolveHost(host);
       lastAnswers.put(host, answer);
+      denials.remove(host);
       return answer;
     } catch (IOException e) {
-      if (e instanceof UnknownHostException) {
-        lastAnswers.remove(host);
+      InetAddress lastAnswer = lastAnswers.get(host);
+      if (lastAnswer != null) {
+        if (e instanceof UnknownHostException) {
+          denials.put(host, new Denial(lastAnswer, System.nanoTime()));
+          lastAnswers.remove(host);
+        }
+        return lastAnswer;
       }
-      return Optional.ofNullable(lastAnswers.get(host))
-          .orElseThrow(() -> new CompletionException(e));
+      Denial denial = denials.get(host);
+      if (denial != null && System.nanoTime() - denial.startNs() < DENIAL_TIMEOUT_NS) {
+        return denial.previousAnswer();
+      }
+      throw new CompletionException(e);
     }
   }
 }

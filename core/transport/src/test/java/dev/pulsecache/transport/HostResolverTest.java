@@ -1,5 +1,6 @@
 package dev.pulsecache.transport;
 
+import java.net.UnknownHostException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -34,6 +35,22 @@ class HostResolverTest {
           throw new IOException("SERVFAIL");
         };
     assertAnswer(SECOND);
+  }
+
+  @Test
+  void deniedNameStillConnectsToItsLastAnswer() {
+    assertAnswer(FIRST);
+    nameServer =
+        host -> {
+          throw new UnknownHostException(host);
+        };
+
+    while (resolver.findLastAnswer("store.test") != null) {
+      assertAnswer(FIRST);
+    }
+
+    assertAnswer(FIRST);
+    assertThat(resolver.resolveHost("other.test", loop)).failsWithin(TIMEOUT);
   }
 
   private void assertAnswer(InetAddress expected) {
