@@ -1,121 +1,196 @@
 package dev.pulsecache.sidecar;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.bridge.ApplicationClient;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.config.HeapShare;
+import dev.pulsecache.http.client.ConnectionPool;
+import dev.pulsecache.http.client.PooledRequest;
 import dev.pulsecache.http.server.ByteBudget;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.sidecar.ExternalConnections.Destination;
 import dev.pulsecache.sidecar.api.HttpMessage;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
+import dev.pulsecache.transport.EpollLoop;
+import dev.pulsecache.transport.IoLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.ByteBuffer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.UnknownHostException;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
-/** Forwards requests to hosts outside the cluster, over HTTP or HTTPS. */
+/**
+ * Forwards requests to hosts outside the cluster, over HTTP or HTTPS. The path and the query go out
+ * byte for byte, because a signature may cover them. It has its own event loop, so that handshakes
+ * delay no lease. Names and trusted authorities are the JVM's. Thread-safe.
+ */
 final class ExternalClient {
   private static final long MAX_TOTAL_BYTES =
       Math.max(ApplicationClient.MAX_BODY_BYTES, HeapShare.EXTERNAL_RESPONSES.getBytes());
   private static final int SMALL_BODY_BYTES = 64 << 10;
+  private static final int HTTP_PORT = 80;
+  private static final int HTTPS_PORT = 443;
 
   private final ByteBudget budget = new ByteBudget();
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final IoLoop loop = new EpollLoop("pulse-external");
+  private final ExternalConnections connections = new ExternalConnections(loop);
 
-  CompletableFuture<HttpMessage> sendRequest(HttpExchange exchange, String url, Duration timeout) {
-    URI uri = URI.create(url);
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(uri)
-            .method(
-                exchange.getRequest().method().name(),
-                HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody()));
-    HttpHeaders headers = exchange.getRequest().headers().remove("Host");
-    Messages.removeHopHeaders(headers);
-    headers.forEach(header -> request.header(header.getKey(), header.getValue()));
-    var body = new ResponseBody();
-    var sending =
-        client.sendAsync(request.build(), BodyHandlers.ofByteArrayConsumer(body::addPart));
-    return sending
-        .applyToEither(body.failure, response -> convertResponse(response, body.getParts()))
+  CompletableFuture<HttpMessage> sendRequest(
+      HttpExchange exchange, AbsoluteTarget url, Duration timeout) {
+    var call = new Call(exchange, url);
+    var _ =
+        CompletableFuture.supplyAsync(() -> resolveDestination(url), Thread::startVirtualThread)
+            .thenAcceptAsync(call::start, loop)
+            .exceptionally(
+                failure -> {
+                  call.response.completeExceptionally(failure);
+                  return null;
+                });
+    return call.response
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .whenComplete((_, _) -> body.release())
         .exceptionally(
             failure -> {
-              sending.cancel(true);
               throw new ProblemException(
                   502,
-                  "The request to "
-                      + uri.getHost()
-                      + " failed: "
-                      + Objects.requireNonNullElse(failure.getCause(), failure));
+                  "The request to %s failed: %s"
+                      .formatted(url.host(), requireNonNullElse(failure.getCause(), failure)));
             });
   }
 
   void close() {
-    client.shutdownNow();
+    loop.close();
   }
 
-  private static HttpMessage convertResponse(HttpResponse<Void> response, ByteBuffer[] parts) {
-    HttpHeaders headers = new DefaultHttpHeaders();
-    response.headers().map().forEach(headers::add);
-    return Messages.createResponse(
-        response.request().method(), response.statusCode(), headers, parts);
+  /** Blocks. */
+  private static Destination resolveDestination(AbsoluteTarget url) {
+    boolean usesTls = url.url().regionMatches(/* ignoreCase= */ true, 0, "https:", 0, 6);
+    String portText = url.authority().substring(url.host().length());
+    int defaultPort = usesTls ? HTTPS_PORT : HTTP_PORT;
+    int port = portText.length() > 1 ? Integer.parseInt(portText.substring(1)) : defaultPort;
+    try {
+      return new Destination(
+          url.host().replaceAll("^\\[|[].]$", ""),
+          new InetSocketAddress(InetAddress.getByName(url.host()), port),
+          usesTls ? SSLContext.getDefault() : null);
+    } catch (UnknownHostException | NoSuchAlgorithmException e) {
+      throw new CompletionException(e);
+    }
   }
 
-  /** The received parts of one body, which count against {@code budget} until {@link #release}. */
-  private final class ResponseBody {
-    final CompletableFuture<HttpResponse<Void>> failure = new CompletableFuture<>();
-    private final List<ByteBuffer> parts = new ArrayList<>();
-    private int byteCount;
-    private boolean isReleased;
+  /** One request. Confined to the event loop, except for its constructor and {@code response}. */
+  private final class Call {
+    final CompletableFuture<HttpMessage> response = new CompletableFuture<>();
 
-    synchronized void addPart(Optional<byte[]> part) {
-      if (part.isEmpty() || isReleased) {
+    private final String method;
+    private final boolean isRepeatable;
+    private final byte[] head;
+    private final byte[] body;
+    private @Nullable Attempt attempt;
+    private int reservedBytes;
+
+    Call(HttpExchange exchange, AbsoluteTarget url) {
+      method = exchange.getRequest().method().name();
+      isRepeatable = exchange.isSafe();
+      body = exchange.getRequestBody();
+      HttpHeaders headers = exchange.getRequest().headers().remove("Host");
+      Messages.removeHopHeaders(headers);
+      if (body.length > 0 || !isRepeatable) {
+        headers.set("Content-Length", body.length);
+      }
+      String target = url.originForm().split("#", 2)[0];
+      var text = new StringBuilder("%s %s HTTP/1.1\r\nHost: %s\r\n".formatted(method, target, url.authority()));
+      headers.forEach(header -> text.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n"));
+      head = text.append("\r\n").toString().getBytes(ISO_8859_1);
+    }
+
+    void start(Destination destination) {
+      if (response.isDone()) {
         return;
       }
-      int length = part.get().length;
-      // Large bodies are refused first, so ordinary calls continue.
-      long limitBytes = byteCount < SMALL_BODY_BYTES ? MAX_TOTAL_BYTES * 3 / 2 : MAX_TOTAL_BYTES;
-      if (length > ApplicationClient.MAX_BODY_BYTES - byteCount) {
-        fail("the response is above the limit of " + ApplicationClient.MAX_BODY_BYTES + " bytes");
-      } else if (!budget.tryReserve(length, limitBytes)) {
-        fail("the responses of outside hosts are at the limit of " + limitBytes + " bytes");
-      } else {
-        byteCount += length;
-        parts.add(ByteBuffer.wrap(part.get()));
+      ConnectionPool pool = connections.acquirePool(destination);
+      var _ = response.whenCompleteAsync((_, _) -> finish(destination), loop);
+      startAttempt(pool);
+    }
+
+    private void startAttempt(ConnectionPool pool) {
+      attempt = new Attempt(pool);
+      pool.sendRequest(attempt);
+    }
+
+    private void finish(Destination destination) {
+      if (attempt != null) {
+        attempt.cancel();
       }
+      budget.releaseBytes(reservedBytes);
+      connections.releasePool(destination);
     }
 
-    private void fail(String message) {
-      failure.completeExceptionally(new IOException(message));
-      release();
-    }
+    private final class Attempt extends PooledRequest {
+      private final ConnectionPool pool;
 
-    synchronized ByteBuffer[] getParts() {
-      if (isReleased) {
-        throw new CompletionException(failure.exceptionNow());
+      Attempt(ConnectionPool pool) {
+        this.pool = pool;
       }
-      return parts.toArray(ByteBuffer[]::new);
-    }
 
-    synchronized void release() {
-      budget.releaseBytes(byteCount);
-      byteCount = 0;
-      parts.clear();
-      isReleased = true;
+      @Override
+      protected ByteBuf encodeMessage(ByteBufAllocator allocator) {
+        return Unpooled.wrappedBuffer(head, body);
+      }
+
+      @Override
+      protected boolean isHead() {
+        return method.equals("HEAD");
+      }
+
+      @Override
+      protected void handleBodySize(int bodyBytes) {
+        // Large bodies are refused first, so ordinary calls continue.
+        long limitBytes = bodyBytes <= SMALL_BODY_BYTES ? MAX_TOTAL_BYTES * 3 / 2 : MAX_TOTAL_BYTES;
+        if (budget.tryReserve(bodyBytes - reservedBytes, limitBytes)) {
+          reservedBytes = bodyBytes;
+        } else {
+          cancel();
+          response.completeExceptionally(
+              new IOException(
+                  "the responses of outside hosts are at the limit of " + limitBytes + " bytes"));
+        }
+      }
+
+      @Override
+      protected void handleResponse(FullHttpResponse received, boolean isFramingExact) {
+        try {
+          response.complete(
+              Messages.createResponse(
+                  method, received.status().code(), received.headers(), received.content().nioBuffers()));
+        } catch (RuntimeException e) {
+          response.completeExceptionally(e);
+        }
+      }
+
+      /** The server may have closed an idle connection just as the request left. */
+      @Override
+      protected void handleFailure(Throwable cause) {
+        if (isRepeatable && wasConnectionReused() && reservedBytes == 0 && !(cause instanceof ProtocolException)) {
+          pool.closeIdleConnections();
+          startAttempt(pool);
+        } else {
+          response.completeExceptionally(cause);
+        }
+      }
     }
   }
 }

@@ -44,7 +44,7 @@ final class ServiceCalls {
         services.getOrDefault(url.host(), services.get(url.host().toLowerCase(Locale.ROOT)));
     if (service == null) {
       context.handlerContext.markUncacheable();
-      return externalClient.sendRequest(exchange, url.url(), node.getConfig().requestTimeout());
+      return externalClient.sendRequest(exchange, url, node.getConfig().requestTimeout());
     }
     String target = url.originForm();
     RequestRules rules = findRules(service);
