@@ -47,4 +47,5 @@ export async function startService(handler) {
   });
   await declareVersion();
   server.listen(process.env.PORT, "127.0.0.1");
+  process.once("SIGTERM", () => server.close());
 }

@@ -60,7 +60,8 @@ public final class DrainRoutes {
     }
   }
 
-  private static long countRequests(ServiceNode node) {
+  /** Returns the requests that {@code node} has answered since its start. */
+  public static long countRequests(ServiceNode node) {
     long requestCount = 0;
     for (HostedEndpoint endpoint : node.getEndpoints()) {
       requestCount += endpoint.getCounters().getHitCount();

@@ -421,6 +421,11 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         && dispatcher.getAdmission().checkServing();
   }
 
+  /** Completes, on the event loop, when the orchestrator has begun to stop this instance. */
+  public CompletableFuture<?> getShutdownNotice() {
+    return membership.getShutdownNotice();
+  }
+
   public Cordon getCordon() {
     return cordon;
   }

@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime;
 
+import dev.pulsecache.runtime.integration.MemberProvider.State;
 import static dev.pulsecache.runtime.TestCluster.waitUntil;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
@@ -49,8 +50,8 @@ class DiscoveryTest {
   @Test
   void callsStayInTheZoneThatTheOwnServiceReports() {
     publishMembers(
-        "front", createMember("front-0", "west", true), createMember("front-1", "east", true));
-    publishFirstLeaves(createMember("leaf-0", "east", true), createMember("leaf-1", "west", true));
+        "front", createMember("front-0", "west", State.READY), createMember("front-1", "east", State.READY));
+    publishFirstLeaves(createMember("leaf-0", "east", State.READY), createMember("leaf-1", "west", State.READY));
 
     readNewKeys();
 
@@ -59,12 +60,12 @@ class DiscoveryTest {
 
   @Test
   void memberGetsCallsFromItsFirstReadinessUntilItsRemoval() {
-    publishFirstLeaves(createMember("leaf-0", "east", true), createMember("leaf-1", "east", false));
+    publishFirstLeaves(createMember("leaf-0", "east", State.READY), createMember("leaf-1", "east", State.UNREADY));
     readNewKeys();
     assertThat(cluster.getRunCount("leaf-1", LEAF)).isZero();
 
     publishMembers(
-        "leaf", createMember("leaf-0", "east", false), createMember("leaf-1", "east", true));
+        "leaf", createMember("leaf-0", "east", State.UNREADY), createMember("leaf-1", "east", State.READY));
     waitUntil(
         () -> {
           readNewKeys();
@@ -78,14 +79,14 @@ class DiscoveryTest {
 
   @Test
   void unreadyMembersGetCallsIfNoneIsReady() {
-    publishFirstLeaves(createMember("leaf-0", "east", false));
+    publishFirstLeaves(createMember("leaf-0", "east", State.UNREADY));
 
     readNewKeys();
   }
 
   @Test
   void failureAndEmptyListKeepHealthyMembers() {
-    publishFirstLeaves(createMember("leaf-0", "east", true));
+    publishFirstLeaves(createMember("leaf-0", "east", State.READY));
 
     listeners.get("leaf").handleFailure(new IOException("injected"));
     awaitLoop();
@@ -95,8 +96,19 @@ class DiscoveryTest {
     readNewKeys();
   }
 
-  private Member createMember(String id, String zone, boolean isReady) {
-    return new Member(id, cluster.getHost(id), zone, isReady);
+  @Test
+  void onlyTheOwnTerminationIsAShutdownNotice() {
+    var notice = cluster.getNode("front-0").getShutdownNotice();
+    publishMembers("front", createMember("front-0", "west", State.UNREADY), createMember("front-1", "east", State.TERMINATING));
+    assertThat(notice).isNotDone();
+
+    publishMembers("front", createMember("front-0", "west", State.TERMINATING));
+
+    assertThat(notice).isCompleted();
+  }
+
+  private Member createMember(String id, String zone, State state) {
+    return new Member(id, cluster.getHost(id), zone, state);
   }
 
   /** The first call starts the watch, and waits for its list. */

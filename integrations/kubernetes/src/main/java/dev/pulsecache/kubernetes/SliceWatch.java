@@ -1,5 +1,6 @@
 package dev.pulsecache.kubernetes;
 
+import dev.pulsecache.runtime.integration.MemberProvider.State;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.config.DiscoveryConfig.KubernetesService;
@@ -150,10 +151,11 @@ final class SliceWatch implements MemberProvider.Watch, ResourceEventHandler<End
    */
   private static Member createMember(String id, Endpoint endpoint) {
     EndpointConditions conditions = getConditions(endpoint);
-    boolean isReady =
-        !Boolean.FALSE.equals(conditions.getServing())
-            && !Boolean.TRUE.equals(conditions.getTerminating());
-    return new Member(id, endpoint.getAddresses().getFirst(), endpoint.getZone(), isReady);
+    State state =
+        Boolean.TRUE.equals(conditions.getTerminating())
+            ? State.TERMINATING
+            : Boolean.FALSE.equals(conditions.getServing()) ? State.UNREADY : State.READY;
+    return new Member(id, endpoint.getAddresses().getFirst(), endpoint.getZone(), state);
   }
 
   private static EndpointConditions getConditions(Endpoint endpoint) {

@@ -1,5 +1,6 @@
 package dev.pulsecache.kubernetes;
 
+import dev.pulsecache.runtime.integration.MemberProvider.State;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -81,8 +82,8 @@ class KubernetesProviderTest implements MemberProvider.Listener {
 
     assertThat(reports.getFirst())
         .containsExactly(
-            new Member("prices-pod-0", "192.0.2.2", "east", true),
-            new Member("prices-pod-1", "192.0.2.1", "east", false));
+            new Member("prices-pod-0", "192.0.2.2", "east", State.READY),
+            new Member("prices-pod-1", "192.0.2.1", "east", State.UNREADY));
   }
 
   @Test
@@ -90,9 +91,9 @@ class KubernetesProviderTest implements MemberProvider.Listener {
     try (var _ = startWatch()) {
       awaitMembers();
       applySlice("a", "members", "IPv4", createEndpoint("pod-0", "192.0.2.1", true, false));
-      awaitMembers(new Member("prices-pod-0", "192.0.2.1", "east", true));
+      awaitMembers(new Member("prices-pod-0", "192.0.2.1", "east", State.READY));
       applySlice("a", "members", "IPv4", createEndpoint("pod-0", "192.0.2.1", true, true));
-      awaitMembers(new Member("prices-pod-0", "192.0.2.1", "east", false));
+      awaitMembers(new Member("prices-pod-0", "192.0.2.1", "east", State.TERMINATING));
       client.resources(EndpointSlice.class).inNamespace("shop").withName("a").delete();
       awaitMembers();
     }
@@ -110,7 +111,7 @@ class KubernetesProviderTest implements MemberProvider.Listener {
         .once();
 
     try (var _ = startWatch()) {
-      awaitMembers(new Member("prices-pod-0", "192.0.2.1", "east", true));
+      awaitMembers(new Member("prices-pod-0", "192.0.2.1", "east", State.READY));
     }
 
     assertThat(reports).doesNotContain(List.of());

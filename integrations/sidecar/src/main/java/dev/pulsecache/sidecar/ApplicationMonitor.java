@@ -32,6 +32,10 @@ final class ApplicationMonitor implements AutoCloseable {
   /** When the outstanding ping was sent, or null. Confined to the event loop. */
   private @Nullable Long pingSentNs;
 
+  /** When the application stopped listening, or null if it listens or never did. */
+  private volatile @Nullable Long listenerCloseNs;
+
+  private volatile long lastOutboundNs = System.nanoTime();
   private volatile boolean isListening;
   private volatile boolean isResponsive = true;
 
@@ -52,6 +56,17 @@ final class ApplicationMonitor implements AutoCloseable {
 
   boolean isListening() {
     return isListening;
+  }
+
+  void recordOutboundRequest() {
+    lastOutboundNs = System.nanoTime();
+  }
+
+  /** See {@link Sidecar#isApplicationStopping}. */
+  boolean isStopping(long idleNs) {
+    Long closeNs = listenerCloseNs;
+    long nowNs = System.nanoTime();
+    return closeNs != null && Math.min(nowNs - closeNs, nowNs - lastOutboundNs) < idleNs;
   }
 
   /** Returns false while the application answers neither requests nor a ping. */
@@ -79,7 +94,10 @@ final class ApplicationMonitor implements AutoCloseable {
   private void checkApplication() {
     boolean wasListening = isListening;
     isListening = hasListener();
-    if (wasListening && !isListening) {
+    if (isListening) {
+      listenerCloseNs = null;
+    } else if (wasListening) {
+      listenerCloseNs = System.nanoTime();
       // An instance that stays down would otherwise keep its version in its callers' caches.
       logger.info("The application has stopped listening on {}; dropping the results", address);
       client.retireConnections();

@@ -1,5 +1,6 @@
 package dev.pulsecache.sidecar;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationClient;
@@ -87,6 +88,8 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
       } else {
         serveGrpc(grpc, (GrpcApplicationClient) client, options);
       }
+      // Kubernetes signals a sidecar only after its application has exited, too late for a drain.
+      var _ = node.getShutdownNotice().thenRunAsync(node.getCordon()::evictCallers);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -109,6 +112,14 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   /** Returns false while the application is down or unresponsive, and once draining. */
   public boolean isReady() {
     return node.isReady() && monitor.isListening() && monitor.isResponsive();
+  }
+
+  /**
+   * Returns whether the application has closed its listener, and did that or last used an outbound
+   * proxy within {@code idleDuration}.
+   */
+  public boolean isApplicationStopping(Duration idleDuration) {
+    return monitor.isStopping(idleDuration.toNanos());
   }
 
   @Override
@@ -147,7 +158,10 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             postgres);
     var server =
         new HttpServer(
-            loop, ChannelFactory.LOOPBACK, address, HttpLimits.DEFAULT, proxy::handleExchange);
+            loop, ChannelFactory.LOOPBACK, address, HttpLimits.DEFAULT, exchange -> {
+ monitor.recordOutboundRequest();
+ proxy.handleExchange(exchange);
+});
     server.setRejectionListener(contexts::markAllUncacheable);
     closeActions.push(server::close);
   }
@@ -163,7 +177,10 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             loop,
             ChannelFactory.LOOPBACK,
             address,
-            proxy::handleCall,
+            call -> {
+              monitor.recordOutboundRequest();
+              proxy.handleCall(call);
+            },
             contexts::markAllUncacheable);
     closeActions.push(server::close);
   }

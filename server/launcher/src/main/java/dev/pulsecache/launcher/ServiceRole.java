@@ -15,18 +15,11 @@ import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A service node and, for an entry service, its HTTP gateway. */
 record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements ProcessRole {
-  /**
-   * How long a gateway keeps serving after it stops reporting ready. A request that a load balancer
-   * still sends afterwards can race the close of the listener or of an idle connection.
-   */
-  private static final long DEREGISTRATION_DELAY_MS = 1000;
-
   static ServiceRole start(
       IoLoop loop,
       ClusterConfig config,
@@ -85,12 +78,7 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
     if (gateway == null) {
       return node.drain();
     }
-    return node.drainAfter(awaitDeregistration().thenCompose(_ -> gateway.drain()));
-  }
-
-  static CompletableFuture<?> awaitDeregistration() {
-    return new CompletableFuture<>()
-        .completeOnTimeout(true, DEREGISTRATION_DELAY_MS, TimeUnit.MILLISECONDS);
+    return node.drainAfter(DrainDelays.awaitDeregistration(node).thenCompose(_ -> gateway.drain()));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.pulsecache.launcher;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.net.Socket;
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.Address;
@@ -18,11 +21,53 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class SidecarRoleTest {
+  private final int applicationPort = findFreePort();
+  private final int httpPort = findFreePort();
+
+  @AutoClose private final EpollLoop loop = new EpollLoop("shop-0");
+
+  SidecarRoleTest() throws IOException {}
+
   @Test
   void entrySidecarServesForASecondOfItsDrain() throws Exception {
+    try (var sidecar = startSidecar()) {
+      long startNs = System.nanoTime();
+      new SidecarRole(sidecar).drain().get(60, TimeUnit.SECONDS);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void entrySidecarAcceptsConnectionsWhileRequestsKeepArriving() throws Exception {
+    try (var sidecar = startSidecar()) {
+      sendRequest();
+      long endNs = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+      var drained = new SidecarRole(sidecar).drain();
+      while (System.nanoTime() < endNs) {
+        sendRequest();
+        Thread.sleep(20);
+      }
+      drained.get(60, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
+  void drainOutlastsAnApplicationThatHasClosedItsListener() throws Exception {
+    var application = new ServerSocket(applicationPort, 1, InetAddress.getLoopbackAddress());
+    try (var sidecar = startSidecar()) {
+      long startNs = System.nanoTime();
+      application.close();
+      new SidecarRole(sidecar).drain().get(60, TimeUnit.SECONDS);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+    }
+  }
+
+  private Sidecar startSidecar() throws IOException {
     var address = Address.ofLoopback(0);
-    var instance = new InstanceConfig("shop-0", "shop", address, address, address);
-    var settings = Map.of("application_port", findFreePort(), "proxy_port", findFreePort());
+    var instance = new InstanceConfig("shop-0", "shop", address, address, Address.ofLoopback(httpPort));
+    var settings = Map.of("application_port", applicationPort, "proxy_port", findFreePort());
     ClusterConfig config =
         ClusterFile.of(
                 Map.of(
@@ -31,12 +76,13 @@ class SidecarRoleTest {
                     "services",
                     Map.of("shop", Map.of("entry", true, "sidecar", settings))))
             .getConfig();
-    try (var loop = new EpollLoop("shop-0");
-        var sidecar = new Sidecar(loop, config, instance, NodeOptions.DEFAULT)) {
-      long startNs = System.nanoTime();
-      new SidecarRole(sidecar).drain().get(60, TimeUnit.SECONDS);
-      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-          .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    return new Sidecar(loop, config, instance, NodeOptions.DEFAULT);
+  }
+
+  private void sendRequest() throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
+      socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+      assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
     }
   }
 

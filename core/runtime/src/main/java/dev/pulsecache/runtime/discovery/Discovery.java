@@ -82,7 +82,7 @@ public final class Discovery implements MemberProvider {
       return firstResult.join();
     } catch (CompletionException e) {
       if (source instanceof DnsName(String name)) {
-        return List.of(new Member(null, name, null, false));
+        return List.of(new Member(null, name, null, State.UNREADY));
       }
       throw new UncheckedIOException((IOException) firstResult.exceptionNow());
     }

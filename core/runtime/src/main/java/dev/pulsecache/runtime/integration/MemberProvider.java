@@ -16,9 +16,16 @@ public interface MemberProvider {
    *
    * @param id the id that the instance must report, or null to accept any
    * @param zone null if it is unknown
-   * @param isReady false while the source knows that the instance should get no calls
    */
-  record Member(@Nullable String id, String host, @Nullable String zone, boolean isReady) {}
+  record Member(@Nullable String id, String host, @Nullable String zone, State state) {}
+
+  enum State {
+    /** Also the state of every instance of a source that does not know. */
+    READY,
+    UNREADY,
+    /** The instance is being stopped, and may still serve. */
+    TERMINATING
+  }
 
   /** Is called on any thread, and must not block. */
   interface Listener {

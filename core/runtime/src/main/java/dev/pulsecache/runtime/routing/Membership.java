@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.routing;
 
+import java.util.concurrent.CompletableFuture;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.DiscoveryConfig;
@@ -36,6 +37,7 @@ public final class Membership implements AutoCloseable {
   /** By service. Its monitor guards it, so that no watch starts after {@link #close}. */
   private final Map<String, MemberWatch> watches = new HashMap<>();
 
+  private final CompletableFuture<@Nullable Void> shutdownNotice = new CompletableFuture<>();
   private volatile ClusterConfig config;
   private volatile boolean hasOwnMembers;
   private volatile boolean isClosed;
@@ -77,6 +79,11 @@ public final class Membership implements AutoCloseable {
   public @Nullable String findDiscoveredZone() {
     CallerLocation location = discoveredLocation;
     return location == null || getZone() != null ? null : location.zone();
+  }
+
+  /** Completes when the provider reports this instance as terminating. */
+  public CompletableFuture<?> getShutdownNotice() {
+    return shutdownNotice;
   }
 
   private @Nullable ServiceConfig findOwnService() {
@@ -171,7 +178,7 @@ public final class Membership implements AutoCloseable {
     CallerLocation previousLocation = discoveredLocation;
     List<Member> members = watch.findMembers();
     if (members != null && ownInstance != null && ownInstance.service().equals(service)) {
-      updateLocation(members);
+      applyOwnMembers(members);
     }
     boolean hasMoved = !Objects.equals(previousLocation, discoveredLocation);
     routers.forEach(
@@ -183,9 +190,15 @@ public final class Membership implements AutoCloseable {
   }
 
   /** A list without this instance changes nothing. */
-  private void updateLocation(List<Member> ownMembers) {
+  private void applyOwnMembers(List<Member> ownMembers) {
     for (Member member : ownMembers) {
-      if (instanceId.equals(member.id()) && member.zone() != null) {
+      if (!instanceId.equals(member.id())) {
+        continue;
+      }
+      if (member.state() == MemberProvider.State.TERMINATING) {
+        shutdownNotice.complete(null);
+      }
+      if (member.zone() != null) {
         long zoneCount =
             ownMembers.stream().map(Member::zone).filter(Objects::nonNull).distinct().count();
         discoveredLocation =
