@@ -1,11 +1,13 @@
-"""A private Kubernetes control plane on loopback, with nodes that exist only as objects."""
+"""A private Kubernetes control plane, with nodes that exist only as objects."""
 
 import contextlib
 import json
 import os
 import socket
+import ssl
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -42,35 +44,51 @@ def allocate_ports(count: int) -> list[int]:
 class ControlPlane:
     """Every client gets this server's kubeconfig explicitly. `stack` ends the processes."""
 
-    def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
-        self.directory, self.stack = directory, stack
+    def __init__(self, directory: Path, stack: contextlib.ExitStack, host: str = "127.0.0.1") -> None:
+        self.directory, self.stack, self.host = directory, stack, host
         self.kubeconfig = directory / "kubeconfig"
         self.environment = {"PATH": os.environ["PATH"], "HOME": str(directory)}
-        etcd_port, peer_port, api_port = allocate_ports(3)
-        etcd_url, token = f"http://127.0.0.1:{etcd_port}", os.urandom(16).hex()
+        self.certificate_file = directory / "apiserver.crt"
+        etcd_port, peer_port, self.port = allocate_ports(3)
+        etcd_url, self.token = f"http://127.0.0.1:{etcd_port}", os.urandom(16).hex()
         key_file, token_file = directory / "service-account.key", directory / "tokens.csv"
         run_command("openssl", "genrsa", "-out", key_file, 2048)
-        token_file.write_text(f"{token},admin,admin,system:masters\n")
+        token_file.write_text(f"{self.token},admin,admin,system:masters\n")
         self.kubeconfig.touch(0o600)
         self.kubeconfig.write_text(json.dumps({
             "apiVersion": "v1", "kind": "Config", "current-context": "test",
             "clusters": [{"name": "test", "cluster": {
-                "server": f"https://127.0.0.1:{api_port}", "certificate-authority": str(directory / "apiserver.crt")}}],
-            "users": [{"name": "test", "user": {"token": token}}],
+                "server": f"https://{host}:{self.port}", "certificate-authority": str(self.certificate_file)}}],
+            "users": [{"name": "test", "user": {"token": self.token}}],
             "contexts": [{"name": "test", "context": {"cluster": "test", "user": "test", "namespace": "default"}}]}))
         self.start_process("etcd", "etcd", f"--data-dir={directory}/etcd", "--unsafe-no-fsync", f"--listen-client-urls={etcd_url}",
                            f"--advertise-client-urls={etcd_url}", f"--listen-peer-urls=http://127.0.0.1:{peer_port}")
-        self.start_process("apiserver", "kube-apiserver", f"--etcd-servers={etcd_url}", f"--cert-dir={directory}",
-                           "--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", f"--secure-port={api_port}",
-                           "--endpoint-reconciler-type=none", f"--token-auth-file={token_file}", "--authorization-mode=RBAC",
-                           "--service-cluster-ip-range=198.51.100.0/24", "--service-account-issuer=test",
-                           f"--service-account-key-file={key_file}", f"--service-account-signing-key-file={key_file}")
-        wait_until(lambda: self.run_kubectl("get", "--raw", "/readyz"), "the API server is ready")
+        self.api_server_command = [
+            "kube-apiserver", f"--etcd-servers={etcd_url}", f"--cert-dir={directory}", f"--bind-address={host}", f"--advertise-address={host}",
+            f"--secure-port={self.port}", "--endpoint-reconciler-type=none", f"--token-auth-file={token_file}", "--authorization-mode=RBAC",
+            "--service-cluster-ip-range=198.51.100.0/24", "--service-account-issuer=test",
+            f"--service-account-key-file={key_file}", f"--service-account-signing-key-file={key_file}"]
+        self.start_api_server()
+        self.tls_context = ssl.create_default_context(cafile=self.certificate_file)
         options = [f"--kubeconfig={self.kubeconfig}", "--leader-elect=false", "--secure-port=0"]
         self.start_process("controllers", "kube-controller-manager", *options, "--kube-api-qps=500",
-                           "--controllers=statefulset,deployment,replicaset,serviceaccount,persistentvolume-binder",
+                           "--controllers=statefulset,deployment,replicaset,serviceaccount,persistentvolume-binder,"
+                           "endpointslice,disruption,horizontalpodautoscaling,root-ca-cert-publisher", f"--root-ca-file={self.certificate_file}",
                            "--pvclaimbinder-sync-period=1s", f"--flex-volume-plugin-dir={directory}/plugins")
         self.start_process("scheduler", "kube-scheduler", *options)
+
+    def start_api_server(self) -> None:
+        self.api_server = self.start_process("apiserver", *self.api_server_command)
+        wait_until(lambda: self.run_kubectl("get", "--raw", "/readyz"), "the API server is ready")
+
+    def send_request(self, method: str, path: str, body: Resource | None = None) -> Resource:
+        """Costs far less than kubectl. Raises OSError for an error status."""
+        content_type = "application/strategic-merge-patch+json" if method == "PATCH" else "application/json"
+        request = urllib.request.Request(f"https://{self.host}:{self.port}{path}", None if body is None else json.dumps(body).encode(),
+                                         {"Authorization": f"Bearer {self.token}", "Content-Type": content_type}, method=method)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context))
+        with opener.open(request, timeout=30) as response:
+            return json.load(response)
 
     def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
         with open(self.directory / f"{name}.log", "a") as log:
@@ -87,7 +105,8 @@ class ControlPlane:
 
     def install_chart(self, *options: str) -> str:
         return run_command("helm", "--kubeconfig", self.kubeconfig, "upgrade", "--install", "shop", DEPLOY_DIRECTORY / "helm/pulse-cache",
-                           "--values", DEPLOY_DIRECTORY / "example-values.yaml", "--set", "image=shop", *options, env=self.environment)
+                           "--values", DEPLOY_DIRECTORY / "example-values.yaml", "--values", DEPLOY_DIRECTORY / "example-sidecar-values.yaml",
+                           "--set", "image=shop", *options, env=self.environment)
 
     def create_nodes_and_volumes(self, zones: list[str], volume_count: int) -> None:
         resources: list[Resource] = [

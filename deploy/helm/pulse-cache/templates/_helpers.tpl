@@ -8,14 +8,13 @@
 {{- range list "name" "services" "store" "zones" -}}
   {{- if hasKey $.Values.config . -}}{{- fail (printf "config.%s cannot be set with this chart" .) -}}{{- end -}}
 {{- end -}}
-{{- /* The final dot avoids a query per search domain. Replicas omit it, to match the pod's /etc/hosts. */ -}}
 {{- $domain := printf "%s.svc.%s" .Release.Namespace .Values.clusterDomain -}}
 {{- $services := dict -}}
 {{- range $name, $_ := .Values.services -}}
   {{- $service := include "pulse.getService" (dict "root" $ "name" $name) | fromYaml -}}
-  {{- $dns := dict "name" (printf "%s-members.%s." $service.objectName $domain) "link_port" 7000 "admin_port" 9000 -}}
-  {{- if $service.entry -}}{{- $_ := set $dns "http_port" 8080 -}}{{- end -}}
-  {{- $_ := set $services $name (dict "entry" $service.entry "dns" $dns) -}}
+  {{- $members := dict "namespace" $.Release.Namespace "name" (print $service.objectName "-members") "link_port" 7000 "admin_port" 9000 -}}
+  {{- if $service.entry -}}{{- $_ := set $members "http_port" 8080 -}}{{- end -}}
+  {{- $_ := set $services $name (merge (dict "kubernetes" $members) (pick $service "entry" "sidecar" "grpc")) -}}
 {{- end -}}
 {{- $shards := list -}}
 {{- range $shard := until (int .Values.store.shards) -}}
@@ -47,6 +46,8 @@ pulse-cache/cluster-file-checksum: {{ include "pulse.renderClusterFile" . | sha2
 {{- end -}}
 
 {{- define "pulse.renderPodFields" -}}
+serviceAccountName: {{ .Release.Name }}-pulse
+# Only the container of Pulse Cache mounts the token, and not an application beside it.
 automountServiceAccountToken: false
 enableServiceLinks: false
 imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
@@ -61,16 +62,30 @@ volumes:
   - {name: config, configMap: {name: {{ .Release.Name }}-cluster}}
   - {name: tls, secret: {secretName: {{ required "tlsSecret is required" .Values.tlsSecret | quote }}, defaultMode: 288}} # 0440
   - {name: tmp, emptyDir: {}}
+  - name: token
+    projected:
+      sources:
+        - serviceAccountToken: {path: token}
+        - configMap: {name: kube-root-ca.crt}
+{{- end -}}
+
+{{- define "pulse.renderSecurityContext" -}}
+{allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+{{- end -}}
+
+{{/* The application beside a sidecar. Its own fields replace the defaults. */}}
+{{- define "pulse.renderApplication" -}}
+{{- $defaults := dict "name" "application" "securityContext" (include "pulse.renderSecurityContext" . | fromYaml) -}}
+{{- /* Meanwhile, the sidecar moves its callers to other pods. */ -}}
+{{- $_ := set $defaults "lifecycle" (dict "preStop" (dict "sleep" (dict "seconds" .deregistrationSeconds))) -}}
+{{- mergeOverwrite $defaults .application | toJson -}}
 {{- end -}}
 
 {{/* Ends with the list volumeMounts, which the caller may extend. */}}
 {{- define "pulse.renderContainerFields" -}}
 image: {{ .settings.image | default .root.Values.image | required "image is required" | quote }}
 resources: {{ toJson .settings.resources }}
-securityContext:
-  allowPrivilegeEscalation: false
-  readOnlyRootFilesystem: true
-  capabilities: {drop: [ALL]}
+securityContext: {{ include "pulse.renderSecurityContext" . }}
 startupProbe:
   httpGet: {path: /healthz, port: admin, scheme: HTTPS}
   periodSeconds: 2
@@ -87,5 +102,6 @@ readinessProbe:
 volumeMounts:
   - {name: config, mountPath: /etc/pulse/config, readOnly: true}
   - {name: tls, mountPath: /etc/pulse/tls, readOnly: true}
+  - {name: token, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}
   - {name: tmp, mountPath: /tmp}
 {{- end -}}

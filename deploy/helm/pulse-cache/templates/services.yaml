@@ -10,8 +10,6 @@ metadata:
   name: {{ $service.objectName }}-members
 spec:
   clusterIP: None
-  # Callers judge the health of instances themselves, and commands must reach those that are not ready.
-  publishNotReadyAddresses: true
   selector: {{ $labels }}
   ports:
     - {name: link, port: 7000}
@@ -25,8 +23,7 @@ spec:
   {{- if not $isAutoscaled }}
   replicas: {{ $service.replicas }}
   {{- end }}
-  # Callers must learn of a new instance before an old one stops. CoreDNS may cache an answer for 30 s.
-  minReadySeconds: 35
+  minReadySeconds: {{ $service.minReadySeconds }}
   strategy:
     rollingUpdate: {maxUnavailable: 0, maxSurge: 25%}
   selector: {matchLabels: {{ $labels }}}
@@ -37,14 +34,25 @@ spec:
         {{- $annotations | nindent 8 }}
     spec:
       {{- include "pulse.renderPodFields" $ | nindent 6 }}
-      terminationGracePeriodSeconds: {{ add 30 (ternary $service.deregistrationSeconds 0 $service.entry) }}
+      terminationGracePeriodSeconds: {{ add 30 $service.deregistrationSeconds }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: {matchLabels: {{ $labels }}}
+          # Without this, the pods of the previous version would decide where a deploy puts the new ones.
+          matchLabelKeys: [pod-template-hash]
+      {{- if $service.sidecar }}
+      containers:
+        - {{ include "pulse.renderApplication" $service }}
+      # A native sidecar starts before the application, and stops after it.
+      initContainers:
+        - name: pulse
+          restartPolicy: Always
+      {{- else }}
       containers:
         - name: pulse
+      {{- end }}
           args: [run, --config, /etc/pulse/config/cluster.yaml, --id, "{{ $name }}-$(POD_NAME)"]
           env:
             - name: POD_NAME
@@ -54,9 +62,11 @@ spec:
             - {name: admin, containerPort: 9000}
             {{- if $service.entry }}
             - {name: http, containerPort: 8080}
+            {{- end }}
+          {{- if and $service.entry (not $service.sidecar) }}
           lifecycle:
             preStop: {sleep: {seconds: {{ $service.deregistrationSeconds }}}}
-            {{- end }}
+          {{- end }}
           {{- include "pulse.renderContainerFields" (dict "root" $ "settings" $service) | nindent 10 }}
 ---
 apiVersion: policy/v1
@@ -89,7 +99,11 @@ spec:
   minReplicas: {{ $service.replicas }}
   maxReplicas: {{ $service.maxReplicas }}
   metrics:
-    - type: Resource
-      resource: {name: cpu, target: {type: Utilization, averageUtilization: 50}}
+    - type: ContainerResource
+      containerResource: {name: cpu, container: pulse, target: {type: Utilization, averageUtilization: 50}}
+    {{- if $service.sidecar }}
+    - type: ContainerResource
+      containerResource: {name: cpu, container: application, target: {type: Utilization, averageUtilization: 50}}
+    {{- end }}
 {{- end }}
 {{- end }}

@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime;
 
-import dev.pulsecache.runtime.integration.MemberProvider.State;
 import static dev.pulsecache.runtime.TestCluster.waitUntil;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.runtime.integration.MemberProvider.Listener;
 import dev.pulsecache.runtime.integration.MemberProvider.Member;
+import dev.pulsecache.runtime.integration.MemberProvider.State;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +50,11 @@ class DiscoveryTest {
   @Test
   void callsStayInTheZoneThatTheOwnServiceReports() {
     publishMembers(
-        "front", createMember("front-0", "west", State.READY), createMember("front-1", "east", State.READY));
-    publishFirstLeaves(createMember("leaf-0", "east", State.READY), createMember("leaf-1", "west", State.READY));
+        "front",
+        createMember("front-0", "west", State.READY),
+        createMember("front-1", "east", State.READY));
+    publishFirstLeaves(
+        createMember("leaf-0", "east", State.READY), createMember("leaf-1", "west", State.READY));
 
     readNewKeys();
 
@@ -60,12 +63,15 @@ class DiscoveryTest {
 
   @Test
   void memberGetsCallsFromItsFirstReadinessUntilItsRemoval() {
-    publishFirstLeaves(createMember("leaf-0", "east", State.READY), createMember("leaf-1", "east", State.UNREADY));
+    publishFirstLeaves(
+        createMember("leaf-0", "east", State.READY), createMember("leaf-1", "east", State.UNREADY));
     readNewKeys();
     assertThat(cluster.getRunCount("leaf-1", LEAF)).isZero();
 
     publishMembers(
-        "leaf", createMember("leaf-0", "east", State.UNREADY), createMember("leaf-1", "east", State.READY));
+        "leaf",
+        createMember("leaf-0", "east", State.UNREADY),
+        createMember("leaf-1", "east", State.READY));
     waitUntil(
         () -> {
           readNewKeys();
@@ -99,7 +105,10 @@ class DiscoveryTest {
   @Test
   void onlyTheOwnTerminationIsAShutdownNotice() {
     var notice = cluster.getNode("front-0").getShutdownNotice();
-    publishMembers("front", createMember("front-0", "west", State.UNREADY), createMember("front-1", "east", State.TERMINATING));
+    publishMembers(
+        "front",
+        createMember("front-0", "west", State.UNREADY),
+        createMember("front-1", "east", State.TERMINATING));
     assertThat(notice).isNotDone();
 
     publishMembers("front", createMember("front-0", "west", State.TERMINATING));

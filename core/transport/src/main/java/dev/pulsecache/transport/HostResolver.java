@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the hosts to which a process connects. Concurrent connections share one lookup. While
- * the name server is slow or failing, and for a minute after it starts to deny the name, they use its
- * last answer; the handshake checks the peer. Thread-safe.
+ * the name server is slow or failing, and for a minute after it starts to deny the name, they use
+ * its last answer; the handshake checks the peer. Thread-safe.
  */
 final class HostResolver {
   /** See {@link SystemResolver#resolveHost}. */

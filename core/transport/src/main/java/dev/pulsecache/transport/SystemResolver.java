@@ -138,7 +138,9 @@ public final class SystemResolver {
   private static final class LoopHolder {
     static final EventLoop LOOP =
         new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory("pulse-dns", /* daemon= */ true), EpollIoHandler.newFactory())
+                1,
+                new DefaultThreadFactory("pulse-dns", /* daemon= */ true),
+                EpollIoHandler.newFactory())
             .next();
   }
 }

@@ -3,6 +3,13 @@ package dev.pulsecache.transport;
 import static io.netty.handler.codec.dns.DnsResponseCode.NOERROR;
 import static io.netty.handler.codec.dns.DnsResponseCode.NXDOMAIN;
 import static io.netty.handler.codec.dns.DnsResponseCode.SERVFAIL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.dns.DatagramDnsQuery;
 import io.netty.handler.codec.dns.DatagramDnsQueryDecoder;
 import io.netty.handler.codec.dns.DatagramDnsResponse;
@@ -12,24 +19,17 @@ import io.netty.handler.codec.dns.DnsQuestion;
 import io.netty.handler.codec.dns.DnsRecordType;
 import io.netty.handler.codec.dns.DnsResponseCode;
 import io.netty.handler.codec.dns.DnsSection;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.socket.DatagramPacket;
 import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
-import java.util.concurrent.FutureTask;
-import java.util.function.Function;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,27 +65,34 @@ class SystemResolverTest {
   @ValueSource(strings = {"prices.shop.", "prices.shop.test."})
   void reportsAnOutageIfAnyQueryOfAMissingNameFails(String failingName) throws IOException {
     try (var server = startNameServer(name -> name.equals(failingName) ? SERVFAIL : NXDOMAIN)) {
-      assertThatThrownBy(() -> queryNameServer(server, "prices.shop")).hasMessageContaining("ServFail");
+      assertThatThrownBy(() -> queryNameServer(server, "prices.shop"))
+          .hasMessageContaining("ServFail");
       assertThat(queryNameServer(server, "stock.shop")).isEmpty();
     }
   }
 
   @Test
   void findsANameInASearchDomain() throws IOException {
-    try (var server = startNameServer(name -> name.equals("prices.shop.test.") ? NOERROR : NXDOMAIN)) {
-      assertThat(queryNameServer(server, "prices.shop")).containsExactly(InetAddress.ofLiteral("127.0.0.2"));
+    try (var server =
+        startNameServer(name -> name.equals("prices.shop.test.") ? NOERROR : NXDOMAIN)) {
+      assertThat(queryNameServer(server, "prices.shop"))
+          .containsExactly(InetAddress.ofLiteral("127.0.0.2"));
     }
   }
 
   @Test
   void reportsAnOutageIfTheNameServerIsSilent() throws IOException {
     try (var server = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      assertThatThrownBy(() -> SystemResolver.queryNameServers("prices.shop", createBuilder(server).queryTimeoutMillis(50)))
+      assertThatThrownBy(
+              () ->
+                  SystemResolver.queryNameServers(
+                      "prices.shop", createBuilder(server).queryTimeoutMillis(50)))
           .isInstanceOf(IOException.class);
     }
   }
 
-  private static List<InetAddress> queryNameServer(DatagramSocket server, String name) throws IOException {
+  private static List<InetAddress> queryNameServer(DatagramSocket server, String name)
+      throws IOException {
     return SystemResolver.queryNameServers(name, createBuilder(server).queryTimeoutMillis(60_000));
   }
 
@@ -98,27 +105,47 @@ class SystemResolverTest {
   }
 
   /** A name whose code is NOERROR has one IPv4 address. */
-  private static DatagramSocket startNameServer(Function<String, DnsResponseCode> codeFunction) throws IOException {
+  private static DatagramSocket startNameServer(Function<String, DnsResponseCode> codeFunction)
+      throws IOException {
     var server = new DatagramSocket(0, InetAddress.getLoopbackAddress());
-    var _ = Thread.startVirtualThread(new FutureTask<>(() -> {
-      var codec = new EmbeddedChannel(new DatagramDnsQueryDecoder(), new DatagramDnsResponseEncoder());
-      while (true) {
-        var packet = new java.net.DatagramPacket(new byte[512], 512);
-        server.receive(packet);
-        var client = (InetSocketAddress) packet.getSocketAddress();
-        codec.writeInbound(new DatagramPacket(Unpooled.wrappedBuffer(packet.getData(), 0, packet.getLength()), client, client));
-        DatagramDnsQuery query = codec.readInbound();
-        DnsQuestion question = query.recordAt(DnsSection.QUESTION);
-        var response = new DatagramDnsResponse(null, client, query.id());
-        response.setCode(codeFunction.apply(question.name())).addRecord(DnsSection.QUESTION, question);
-        if (response.code().equals(NOERROR) && question.type().equals(DnsRecordType.A)) {
-          response.addRecord(DnsSection.ANSWER, new DefaultDnsRawRecord(question.name(), DnsRecordType.A, 30, Unpooled.wrappedBuffer(new byte[] {127, 0, 0, 2})));
-        }
-        codec.writeOutbound(response);
-        packet.setData(ByteBufUtil.getBytes(codec.<DatagramPacket>readOutbound().content()));
-        server.send(packet);
-      }
-    }));
+    var _ =
+        Thread.startVirtualThread(
+            new FutureTask<>(
+                () -> {
+                  var codec =
+                      new EmbeddedChannel(
+                          new DatagramDnsQueryDecoder(), new DatagramDnsResponseEncoder());
+                  while (true) {
+                    var packet = new java.net.DatagramPacket(new byte[512], 512);
+                    server.receive(packet);
+                    var client = (InetSocketAddress) packet.getSocketAddress();
+                    codec.writeInbound(
+                        new DatagramPacket(
+                            Unpooled.wrappedBuffer(packet.getData(), 0, packet.getLength()),
+                            client,
+                            client));
+                    DatagramDnsQuery query = codec.readInbound();
+                    DnsQuestion question = query.recordAt(DnsSection.QUESTION);
+                    var response = new DatagramDnsResponse(null, client, query.id());
+                    response
+                        .setCode(codeFunction.apply(question.name()))
+                        .addRecord(DnsSection.QUESTION, question);
+                    if (response.code().equals(NOERROR)
+                        && question.type().equals(DnsRecordType.A)) {
+                      response.addRecord(
+                          DnsSection.ANSWER,
+                          new DefaultDnsRawRecord(
+                              question.name(),
+                              DnsRecordType.A,
+                              30,
+                              Unpooled.wrappedBuffer(new byte[] {127, 0, 0, 2})));
+                    }
+                    codec.writeOutbound(response);
+                    packet.setData(
+                        ByteBufUtil.getBytes(codec.<DatagramPacket>readOutbound().content()));
+                    server.send(packet);
+                  }
+                }));
     return server;
   }
 }

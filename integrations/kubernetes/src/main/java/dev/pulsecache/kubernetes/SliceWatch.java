@@ -1,11 +1,11 @@
 package dev.pulsecache.kubernetes;
 
-import dev.pulsecache.runtime.integration.MemberProvider.State;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.config.DiscoveryConfig.KubernetesService;
 import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.runtime.integration.MemberProvider.Member;
+import dev.pulsecache.runtime.integration.MemberProvider.State;
 import io.fabric8.kubernetes.api.model.discovery.v1.Endpoint;
 import io.fabric8.kubernetes.api.model.discovery.v1.EndpointConditions;
 import io.fabric8.kubernetes.api.model.discovery.v1.EndpointSlice;

@@ -1,12 +1,12 @@
 package dev.pulsecache.kubernetes;
 
-import dev.pulsecache.runtime.integration.MemberProvider.State;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.DiscoveryConfig.KubernetesService;
 import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.runtime.integration.MemberProvider.Member;
+import dev.pulsecache.runtime.integration.MemberProvider.State;
 import io.fabric8.kubernetes.api.model.discovery.v1.Endpoint;
 import io.fabric8.kubernetes.api.model.discovery.v1.EndpointBuilder;
 import io.fabric8.kubernetes.api.model.discovery.v1.EndpointConditions;

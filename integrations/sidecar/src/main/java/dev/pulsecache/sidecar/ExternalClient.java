@@ -112,8 +112,12 @@ final class ExternalClient {
         headers.set("Content-Length", body.length);
       }
       String target = url.originForm().split("#", 2)[0];
-      var text = new StringBuilder("%s %s HTTP/1.1\r\nHost: %s\r\n".formatted(method, target, url.authority()));
-      headers.forEach(header -> text.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n"));
+      var text =
+          new StringBuilder(
+              "%s %s HTTP/1.1\r\nHost: %s\r\n".formatted(method, target, url.authority()));
+      headers.forEach(
+          header ->
+              text.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n"));
       head = text.append("\r\n").toString().getBytes(ISO_8859_1);
     }
 
@@ -175,7 +179,10 @@ final class ExternalClient {
         try {
           response.complete(
               Messages.createResponse(
-                  method, received.status().code(), received.headers(), received.content().nioBuffers()));
+                  method,
+                  received.status().code(),
+                  received.headers(),
+                  received.content().nioBuffers()));
         } catch (RuntimeException e) {
           response.completeExceptionally(e);
         }
@@ -184,7 +191,10 @@ final class ExternalClient {
       /** The server may have closed an idle connection just as the request left. */
       @Override
       protected void handleFailure(Throwable cause) {
-        if (isRepeatable && wasConnectionReused() && reservedBytes == 0 && !(cause instanceof ProtocolException)) {
+        if (isRepeatable
+            && wasConnectionReused()
+            && reservedBytes == 0
+            && !(cause instanceof ProtocolException)) {
           pool.closeIdleConnections();
           startAttempt(pool);
         } else {

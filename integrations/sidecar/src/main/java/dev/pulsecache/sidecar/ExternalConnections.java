@@ -1,10 +1,10 @@
 package dev.pulsecache.sidecar;
 
-import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.config.ClusterFile;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.http.client.ConnectionPool;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;

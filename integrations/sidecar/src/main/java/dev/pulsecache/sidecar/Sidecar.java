@@ -1,6 +1,5 @@
 package dev.pulsecache.sidecar;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationClient;
@@ -27,6 +26,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -158,10 +158,14 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             postgres);
     var server =
         new HttpServer(
-            loop, ChannelFactory.LOOPBACK, address, HttpLimits.DEFAULT, exchange -> {
- monitor.recordOutboundRequest();
- proxy.handleExchange(exchange);
-});
+            loop,
+            ChannelFactory.LOOPBACK,
+            address,
+            HttpLimits.DEFAULT,
+            exchange -> {
+              monitor.recordOutboundRequest();
+              proxy.handleExchange(exchange);
+            });
     server.setRejectionListener(contexts::markAllUncacheable);
     closeActions.push(server::close);
   }

@@ -32,18 +32,24 @@ class ExternalClientTest extends SidecarTestBase {
       server.setSoTimeout(60_000);
       String origin = "http://127.0.0.1:" + server.getLocalPort();
       Socket previousConnection = null;
-      for (String target : List.of("/a?stops=depot|shop", "/{b}?q={c}^2", "/[1]?d=%zz&e=\"\u00e9`")) {
+      for (String target :
+          List.of("/a?stops=depot|shop", "/{b}?q={c}^2", "/[1]?d=%zz&e=\"\u00e9`")) {
         var response = sendOutbound("GET /" + origin + target);
         if (previousConnection != null) {
           previousConnection.close();
         }
         previousConnection = server.accept();
-        var reader = new BufferedReader(new InputStreamReader(previousConnection.getInputStream(), ISO_8859_1));
+        var reader =
+            new BufferedReader(
+                new InputStreamReader(previousConnection.getInputStream(), ISO_8859_1));
 
         assertThat(reader.lines().takeWhile(line -> !line.isEmpty()))
-            .containsExactly("GET " + target + " HTTP/1.1", "Host: 127.0.0.1:" + server.getLocalPort());
+            .containsExactly(
+                "GET " + target + " HTTP/1.1", "Host: 127.0.0.1:" + server.getLocalPort());
 
-        previousConnection.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\ntext".getBytes(ISO_8859_1));
+        previousConnection
+            .getOutputStream()
+            .write("HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\ntext".getBytes(ISO_8859_1));
         assertThat(response.join()).startsWith("HTTP/1.1 200").endsWith("text");
       }
       previousConnection.close();
@@ -56,14 +62,21 @@ class ExternalClientTest extends SidecarTestBase {
     SSLContext defaultContext = SSLContext.getDefault();
     var server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(context));
-    server.createContext("/", exchange -> TestSidecar.sendResponse(exchange, 200, new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1)));
+    server.createContext(
+        "/",
+        exchange ->
+            TestSidecar.sendResponse(
+                exchange, 200, new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1)));
     server.start();
     String request = "POST /https://%s:" + server.getAddress().getPort() + "/";
     try {
-      assertThat(shop.sendOutbound(request.formatted("localhost"), "text", "none").statusCode()).isEqualTo(502);
+      assertThat(shop.sendOutbound(request.formatted("localhost"), "text", "none").statusCode())
+          .isEqualTo(502);
       SSLContext.setDefault(context);
-      assertThat(shop.sendOutbound(request.formatted("localhost"), "text", "none").body()).isEqualTo("text");
-      assertThat(shop.sendOutbound(request.formatted("127.0.0.1"), "text", "none").statusCode()).isEqualTo(502);
+      assertThat(shop.sendOutbound(request.formatted("localhost"), "text", "none").body())
+          .isEqualTo("text");
+      assertThat(shop.sendOutbound(request.formatted("127.0.0.1"), "text", "none").statusCode())
+          .isEqualTo(502);
     } finally {
       SSLContext.setDefault(defaultContext);
       server.stop(0);
@@ -75,7 +88,8 @@ class ExternalClientTest extends SidecarTestBase {
     return CompletableFuture.supplyAsync(
         () -> {
           try (var socket = new Socket(shop.proxyAddress.host(), shop.proxyAddress.port())) {
-            String head = " HTTP/1.1\r\nHost: localhost\r\nPulse-Context: none\r\nConnection: close\r\n\r\n";
+            String head =
+                " HTTP/1.1\r\nHost: localhost\r\nPulse-Context: none\r\nConnection: close\r\n\r\n";
             socket.getOutputStream().write((request + head).getBytes(ISO_8859_1));
             return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
           } catch (IOException e) {
@@ -88,7 +102,20 @@ class ExternalClientTest extends SidecarTestBase {
   /** Returns a context that has and trusts only a self-signed certificate for localhost. */
   private static SSLContext createLocalhostContext(Path file) throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    var command = new ProcessBuilder(keytool, "-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-ext", "SAN=dns:localhost", "-keystore", file.toString(), "-storepass", PASSWORD);
+    var command =
+        new ProcessBuilder(
+            keytool,
+            "-genkeypair",
+            "-keyalg",
+            "EC",
+            "-dname",
+            "CN=localhost",
+            "-ext",
+            "SAN=dns:localhost",
+            "-keystore",
+            file.toString(),
+            "-storepass",
+            PASSWORD);
     assertThat(command.start().waitFor()).isZero();
     var keys = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
     var keyManagers = KeyManagerFactory.getInstance("PKIX");

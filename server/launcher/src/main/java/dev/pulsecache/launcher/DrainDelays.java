@@ -30,7 +30,9 @@ final class DrainDelays {
    */
   static CompletableFuture<?> awaitDeregistration(ServiceNode node) {
     return runInBackground(
-        () -> waitUntilIdle(() -> DrainRoutes.countRequests(node), BALANCER_IDLE_DURATION, BALANCER_TIMEOUT));
+        () ->
+            waitUntilIdle(
+                () -> DrainRoutes.countRequests(node), BALANCER_IDLE_DURATION, BALANCER_TIMEOUT));
   }
 
   /**
@@ -70,6 +72,7 @@ final class DrainDelays {
   }
 
   private static CompletableFuture<?> runInBackground(Runnable task) {
-    return CompletableFuture.runAsync(task, Thread.ofPlatform().name("pulse-drain").daemon()::start);
+    return CompletableFuture.runAsync(
+        task, Thread.ofPlatform().name("pulse-drain").daemon()::start);
   }
 }

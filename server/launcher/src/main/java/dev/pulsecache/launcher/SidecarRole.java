@@ -31,9 +31,10 @@ record SidecarRole(Sidecar sidecar) implements ProcessRole {
 
   @Override
   public CompletableFuture<?> drain() {
-    CompletableFuture<?> inboundDrain = sidecar.isEntry()
-        ? DrainDelays.awaitDeregistration(sidecar.getNode()).thenCompose(_ -> sidecar.drain())
-        : sidecar.drain();
+    CompletableFuture<?> inboundDrain =
+        sidecar.isEntry()
+            ? DrainDelays.awaitDeregistration(sidecar.getNode()).thenCompose(_ -> sidecar.drain())
+            : sidecar.drain();
     return DrainDelays.awaitApplication(sidecar, inboundDrain);
   }
 

@@ -1,8 +1,6 @@
 package dev.pulsecache.launcher;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.net.Socket;
-import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.Address;
@@ -15,9 +13,11 @@ import dev.pulsecache.transport.EpollLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class SidecarRoleTest {
@@ -66,7 +66,8 @@ class SidecarRoleTest {
 
   private Sidecar startSidecar() throws IOException {
     var address = Address.ofLoopback(0);
-    var instance = new InstanceConfig("shop-0", "shop", address, address, Address.ofLoopback(httpPort));
+    var instance =
+        new InstanceConfig("shop-0", "shop", address, address, Address.ofLoopback(httpPort));
     var settings = Map.of("application_port", applicationPort, "proxy_port", findFreePort());
     ClusterConfig config =
         ClusterFile.of(

@@ -37,7 +37,9 @@ final class DnsWatch implements MemberProvider.Watch {
       List<Member> members =
           resolver.resolve(name).stream()
               .distinct()
-              .map(address -> new Member(null, address.getHostAddress(), null, MemberProvider.State.READY))
+              .map(
+                  address ->
+                      new Member(null, address.getHostAddress(), null, MemberProvider.State.READY))
               .toList();
       emptyLookupCount = members.isEmpty() ? emptyLookupCount + 1 : 0;
       if (members.isEmpty() && emptyLookupCount < EMPTY_LOOKUPS_BEFORE_REMOVAL) {

@@ -59,7 +59,8 @@ final class MemberWatch implements MemberProvider.Listener {
           members = newMembers;
           admittedMembers =
               newMembers.stream()
-                  .filter(member -> member.state() == MemberProvider.State.READY || isAdmitted(member))
+                  .filter(
+                      member -> member.state() == MemberProvider.State.READY || isAdmitted(member))
                   .map(Identity::new)
                   .collect(Collectors.toSet());
           hasFailed = false;

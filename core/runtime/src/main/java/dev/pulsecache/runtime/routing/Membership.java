@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime.routing;
 
-import java.util.concurrent.CompletableFuture;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.DiscoveryConfig;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
