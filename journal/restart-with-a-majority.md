@@ -70,4 +70,4 @@ The last two were built.
 ## Evidence
 
 `MajorityRestartTest` has four ways of getting an old or empty disk, each with a write that no running peer has seen. `RandomFaultTest` also runs with five replicas and two-replica partitions.
-The protocol is argued and tested, not model-checked. A reboot is simulated by deleting the proof. `VotingTest` has the vote that outlives its sender.
+The rules were model-checked later, which found [a gap in the proof](bugs/proof-omitted-the-members.md). A reboot is simulated by deleting the proof. `VotingTest` has the vote that outlives its sender.

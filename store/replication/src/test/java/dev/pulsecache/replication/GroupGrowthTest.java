@@ -103,6 +103,34 @@ class GroupGrowthTest extends GroupTestBase {
     group.assertNeverTrue(() -> proposal.isDone() && !proposal.isCompletedExceptionally());
   }
 
+  /** The shard is idle, so only the change itself distinguishes the copies from the disks. */
+  @Test
+  void disksFromJustBeforeTheChangeAreNotProven() throws IOException {
+    finalizeUpgrade();
+    group.makeLeader("c");
+    group.writeValues("first");
+    group.waitForValues("first");
+    Path backupOfA = group.backUpDisk("a");
+    Path backupOfB = group.backUpDisk("b");
+    addMembers();
+    group.startAll();
+    List.of("a", "b").forEach(group::stopReplica);
+    group.writeValues("on c, d and e only");
+    group.stopAll();
+    group.restoreDisk("a", backupOfA);
+    group.restoreDisk("b", backupOfB);
+
+    List<TestReplica> restored = List.of(group.startReplica("a"), group.startReplica("b"));
+
+    // Longer than the 2.5 s for which a joint start waits for its other peers.
+    TestGroup.createWait()
+        .during(Duration.ofSeconds(4))
+        .failFast(() -> restored.stream().anyMatch(TestReplica::isLeader))
+        .until(() -> true);
+    group.startAll();
+    group.waitForValues("first", "on c, d and e only");
+  }
+
   private String readIdentity(String id) throws IOException {
     return Files.readString(group.getDataDirectory(id).resolve("identity"));
   }

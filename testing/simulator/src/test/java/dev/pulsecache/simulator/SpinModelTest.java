@@ -23,6 +23,7 @@ class SpinModelTest {
   private static final Path RESHARDING_MODEL = Path.of("src/test/spin/resharding.pml");
   private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
   private static final Path EXIT_MODEL = Path.of("src/test/spin/exit.pml");
+  private static final Path RECOVERY_MODEL = Path.of("src/test/spin/recovery.pml");
   private static final Path GROUP_MODEL = Path.of("src/test/spin/groups.pml");
 
   @TempDir Path workingDirectory;
@@ -311,6 +312,44 @@ class SpinModelTest {
       })
   void weakenedExitRuleServesStaleValue(String clause) throws Exception {
     assertServesStaleValue(EXIT_MODEL, "-DWEAKEN_R24_" + clause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-DRESTARTABLE=2", "-DGROWTH -DSERIAL -DRESTARTS=1 -DRESTARTABLE=7"})
+  void recoveryModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(RECOVERY_MODEL, macros);
+  }
+
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
+  @ValueSource(strings = {"-DRESTARTS=2", "-DGROWTH -DSERIAL -DRESTARTABLE=3"})
+  void largeRecoveryModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(RECOVERY_MODEL, macros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OWN_WITNESS -DRESTARTS=1",
+        "BOUND -DRESTARTS=1",
+        "FORWARD_IDS -DRESTARTS=1",
+        "DISCARD_SUPPORT -DRESTARTS=1",
+        "PROOF_COVERS_LOG -DRESTARTS=1",
+        "PROOF_AFTER_CATCH_UP -DRESTARTABLE=2",
+        "PEER_WITNESS -DSERIAL",
+        "TWO_ROUNDS",
+        "SAME_MEMBERS -DGROWTH -DRESTARTS=0",
+        "SWITCH_ON_START -DGROWTH -DSERIAL -DRESTARTABLE=3"
+      })
+  void weakenedRecoveryDecidesBothProposals(String macros) throws Exception {
+    assertServesStaleValue(RECOVERY_MODEL, "-DWEAKEN_" + macros);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
+  void proofThatOmitsTheMembersDecidesBothProposals() throws Exception {
+    assertServesStaleValue(
+        RECOVERY_MODEL, "-DWEAKEN_PROOF_COVERS_MEMBERS -DGROWTH -DSERIAL -DRESTARTABLE=3");
   }
 
   private void assertHasNoCounterexample(Path model, String macros) throws Exception {

@@ -93,6 +93,12 @@ final class RaftStorage implements RaftStore, Closeable {
     writer.recordProof();
   }
 
+  /** Syncs a record that changes nothing, so that every earlier copy ends before the proof. */
+  void advanceProof() throws IOException {
+    writer.appendRecords(List.of(vote));
+    flush();
+  }
+
   void recordPeerIndex(String peerId, long index) {
     writer.setPeerIndexes(getPeerIndexes().withIndex(peerId, index));
   }

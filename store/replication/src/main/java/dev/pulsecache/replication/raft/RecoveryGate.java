@@ -211,6 +211,17 @@ final class RecoveryGate {
     }
   }
 
+  /**
+   * The members and the peers' start ids are stored beside the log. Call this before a change of
+   * them is reported, or a copy from before it would count as proven. An earlier change needs
+   * nothing, because the proof is named after a start id that is stored in the same file.
+   */
+  private void extendProofToIdentity() throws IOException {
+    if (keepsProof && registration.getState().getStartId() != null) {
+      storage.advanceProof();
+    }
+  }
+
   private boolean isGrowing() {
     return network.getMemberIds().size() > directory.getMemberIds().size();
   }
@@ -236,6 +247,7 @@ final class RecoveryGate {
   private void growGroup() throws IOException {
     List<String> previousIds = peerIds;
     directory.writeMemberIds(network.getMemberIds());
+    extendProofToIdentity();
     logger.info("{} now counts the members {}", localId, directory.getMemberIds());
     peerIds = directory.getPeerIds();
     recovery.setPeerIds(peerIds);
@@ -292,6 +304,9 @@ final class RecoveryGate {
     boolean isEpochRaised = status.recoveryEpoch() > getRecoveryEpoch();
     recovery.raiseRecoveryEpoch(status.recoveryEpoch());
     List<String> restartedIds = registration.recordPeer(status.registration());
+    if (!restartedIds.isEmpty()) {
+      extendProofToIdentity();
+    }
     restartedIds.forEach(this::discardAcknowledgements);
     if (!restartedIds.isEmpty() && node.get().state().role() == RaftRole.CANDIDATE) {
       node.get().toFollower(node.get().state().term());
