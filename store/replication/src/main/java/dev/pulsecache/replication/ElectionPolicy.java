@@ -29,6 +29,12 @@ public final class ElectionPolicy {
   /** A failover can cost more than a delay that lapses no lease, so that is tolerated this long. */
   private static final int TOLERATED_DELAY_TICKS = 40;
 
+  /**
+   * A successor is slow while it takes over the clients and their backlog, and the next would have
+   * to start again. See journal/bulk-reclaim.md.
+   */
+  private static final int TAKEOVER_TICKS = 50;
+
   private static final int QUORUM_TIMEOUT_TICKS = 12;
   private static final int STEP_DOWN_TICKS = 300;
   private static final int MAX_TIMEOUT_FACTOR = 3;
@@ -49,6 +55,7 @@ public final class ElectionPolicy {
 
   private long tickCount;
   private long leaderTerm;
+  private long takeoverEndTick;
 
   /** Null unless this replica follows a leader. */
   private @Nullable PeerState leader;
@@ -112,6 +119,7 @@ public final class ElectionPolicy {
   public void recordLeader(@Nullable String leaderId, long term) {
     leader = peers.get(leaderId);
     if (leaderId != null && term > leaderTerm) {
+      takeoverEndTick = leaderTerm == 0 ? 0 : tickCount + TAKEOVER_TICKS;
       leaderTerm = term;
       // A crash or a handover ends a term before either count has grown.
       if (Math.max(silentTickCount, slowTickCount) > DELAY_TICKS) {
@@ -162,6 +170,7 @@ public final class ElectionPolicy {
   /** Returns whether to ask for and grant pre-votes while still following the leader. */
   public boolean isLeaderSlow() {
     return leader != null
+        && tickCount >= takeoverEndTick
         && (lapsingTickCount >= getLeaderTimeoutTicks() || slowTickCount >= toleratedDelayTicks);
   }
 

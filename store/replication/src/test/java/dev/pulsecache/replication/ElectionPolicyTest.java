@@ -46,6 +46,13 @@ class ElectionPolicyTest {
   }
 
   @Test
+  void keepsASlowSuccessorWhileItTakesOver() {
+    policy.recordLeader("leader", ++term);
+
+    assertThat(countTicksUntilElection(6, 0, 100)).isEqualTo(50);
+  }
+
+  @Test
   void longLeaseToleratesADelayThatDoesNotLapseIt() {
     for (var entry : Map.of(SILENT, 13, 10, 201, 15, 14).entrySet()) {
       policy = new ElectionPolicy(PEER_IDS, Duration.ofSeconds(4));
