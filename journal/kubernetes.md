@@ -21,7 +21,7 @@ These choices come from reasoning. Only the chosen option was built.
 |---|---|---|
 | Replicas | A StatefulSet per shard, spread by a topology constraint | One per zone or replica index. It would give each replica a known zone, but StatefulSets update concurrently, and disruption budgets do not apply to updates. Every replica of a shard would restart at once, without its disk proof. |
 | First creation | The operator runs `pulse store init` | A `post-install` hook runs after `--wait`, which waits for the replicas that wait for the hook. Tools that render the chart at each synchronization would repeat it, and so accept lost volumes. |
-| Members | All pods, ready or not | Only ready pods. A terminating pod would leave DNS before its callers had moved their results, and an entry's readiness depends on its view of other services. |
+| Members, while they came from DNS | All pods, ready or not | Only ready pods. A terminating pod would leave DNS before its callers had moved their results, and an entry's readiness depends on its view of other services. |
 | Balancers | A `preStop` delay on entry pods | A delay in the drain itself. That is still needed outside Kubernetes. |
 | Base image | The build machine's Bash and C library, with `jlink` and `umoci` (102 MB) | A distribution's image needs a registry at build time. `jdk.compiler` is included, so `bin/find-jdk` needs no second rule. |
 
@@ -29,14 +29,17 @@ These choices come from reasoning. Only the chosen option was built.
 
 That version published each name after a fixed delay of 3 or 5 s. A control with the earlier jars also became ready, because the JVMs took longer than that to listen. The script now waits until a replica logs its failed lookup.
 
-## Not built: membership from EndpointSlices
+## Membership from EndpointSlices
 
-DNS gives neither ids nor zones. So on Kubernetes, calls cross zones, and keys are spread by address (largest share 1.7 times the mean, instead of 1.1 to 1.35). The plan:
+DNS gives neither ids nor zones, so calls on Kubernetes crossed zones. `MemberProvider` now delivers a service's complete list, from DNS or from Kubernetes, to instances and to commands.
+Again, only the chosen options were built.
 
-- An interface in `dev.pulsecache.runtime.integration` delivers a service's complete list of (id, address, zone, readiness) to a listener. The file and DNS become its first two providers, and `Membership` only turns lists into peers.
-- `ServiceConfig.resolveInstances`, which the commands use, must use the same provider.
-- `integrations/kubernetes` uses a client library's informer on the slices with the label `kubernetes.io/service-name`, and merges them by `targetRef.name`, because an endpoint may be in two slices while it moves.
-- It publishes nothing before the first complete list, and keeps the last one while the API server is down. A terminating endpoint stays a member, so that its drain can move results.
-- An instance takes its own zone from its endpoint. Replicas need theirs too, but the scheduler chooses those after the cluster file is written.
-- Ids are stable only in a StatefulSet, so the chart should then offer one for services.
-- Each of 2,500 instances would hold a watch per called service. Measure the API server's load first. `deploy/control_plane.py` starts a private one.
+| Question | Chosen | Rejected |
+|---|---|---|
+| Library | fabric8 8.0 on the JDK's HTTP client: 16 MB of jars, and the Jackson that the product already has | Its Vert.x and OkHttp transports would come before an application's own versions on the class path. The cost is that the JDK's transport does not await the answers to its pings, so a silently dropped watch is replaced only by the informer's own timer. |
+| Watches | One per service that an instance calls, and one for its own | One per process for all services. It would also know services that were never called, but every change of any pod would go to all 2,500 instances. |
+| State | A map that the informer's events fill, reported only between listings | The informer's store, which may be halfway through a listing and so lack running pods |
+| Own zone | From the instance's own endpoint, whenever that arrives | Waiting for it at the start, which needs a timeout. The same list gives the number of zones, which routing needs. |
+| Readiness | A pod joins when it is first ready, and leaves only with its endpoint | Following readiness both ways. A removal revokes results, a drain needs its links, and a node that loses the control plane turns its healthy pods unready. |
+| A terminating pod with a native sidecar | The sidecar sees its own endpoint terminate, and moves its callers | A `preStop` hook that signals the sidecar, which would then exit before its application |
+| Ids | Pod names of a Deployment | A StatefulSet has numbered ids, and so more even key shares, but cannot start a new pod before it stops an old one. |
