@@ -92,7 +92,22 @@ Repositories are not tracked in a gRPC method, because the HTTP starter's scopes
 
 The sidecar is on the class path of every launched process, so grpc-java there would be visible to all applications. Frames also keep
 compressed bytes and unknown metadata as they are. The authority selects the callee, because health checks and reflection have the same
-service name everywhere. Without protobuf the sidecar cannot read `idempotency_level`, so its methods are listed.
+service name everywhere. Without protobuf the sidecar cannot read `idempotency_level`, so its methods are listed. A descriptor set
+in the cluster file was rejected: every caller's host would need the same file, and its parser would be on the class path of every
+application. The manual has a command that derives the list instead.
+
+### Memory of streams
+
+Flow control bounds one unread stream at about 320 KiB, and a connection may have 1,024. A limit on the number of streams that is safe in the
+worst case would be about 200 with a heap of 512 MiB, although idle streams hold almost nothing. Smaller windows would slow every large message.
+`StreamBudget` therefore counts the bytes that each stream really holds, and resets the largest above the limit. It copies each `DATA` frame,
+because a slice retains up to 256 KiB of its socket read. The first test waited in vain for the client to report those resets: grpc-java
+reports a status only after the application has read the earlier data.
+
+### TLS
+
+The gateway's contexts gain ALPN on first use. Netty's codec sends its settings at once, which would be plaintext while a port accepts both,
+so the server adds the codec only after the first decrypted bytes. The same handler times out the handshake.
 
 ## What the tests found
 

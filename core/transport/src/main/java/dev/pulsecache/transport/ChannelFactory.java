@@ -84,6 +84,7 @@ public final class ChannelFactory implements TransportFactory {
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
   private final String stateDirectoryId;
+  private final boolean negotiatesHttp2;
   private final Deployment deployment = new Deployment();
 
   ChannelFactory(
@@ -91,7 +92,7 @@ public final class ChannelFactory implements TransportFactory {
       ClientAuth clientAuth,
       boolean allowPlaintext,
       ChannelCustomizer customizer) {
-    this(credentials, clientAuth, allowPlaintext, customizer, "");
+    this(credentials, clientAuth, allowPlaintext, customizer, "", /* negotiatesHttp2= */ false);
   }
 
   private ChannelFactory(
@@ -99,7 +100,9 @@ public final class ChannelFactory implements TransportFactory {
       ClientAuth clientAuth,
       boolean allowPlaintext,
       ChannelCustomizer customizer,
-      String stateDirectoryId) {
+      String stateDirectoryId,
+      boolean negotiatesHttp2) {
+    this.negotiatesHttp2 = negotiatesHttp2;
     this.stateDirectoryId = stateDirectoryId;
     this.credentials = credentials;
     this.clientAuth = clientAuth;
@@ -120,7 +123,8 @@ public final class ChannelFactory implements TransportFactory {
             ClientAuth.REQUIRE,
             config.security().allowPlaintext(),
             customizer,
-            config.stateDirectoryId());
+            config.stateDirectoryId(),
+            /* negotiatesHttp2= */ false);
     factory.deployment.updateConfig(config);
     return factory;
   }
@@ -157,6 +161,15 @@ public final class ChannelFactory implements TransportFactory {
 
   /** Returns the gateway's variant: no customizer, and the configured {@link GatewayTlsMode}. */
   public ChannelFactory createGatewayFactory() {
+    return createGatewayFactory(/* negotiatesHttp2= */ false);
+  }
+
+  /** Like {@link #createGatewayFactory()}, but its TLS negotiates HTTP/2, as gRPC requires. */
+  public ChannelFactory createHttp2Factory() {
+    return createGatewayFactory(/* negotiatesHttp2= */ true);
+  }
+
+  private ChannelFactory createGatewayFactory(boolean negotiatesHttp2) {
     GatewayTlsMode mode =
         credentials == null ? GatewayTlsMode.MUTUAL : credentials.getConfig().gatewayMode();
     boolean plaintext = mode == GatewayTlsMode.PLAINTEXT;
@@ -164,7 +177,9 @@ public final class ChannelFactory implements TransportFactory {
         plaintext ? null : credentials,
         mode == GatewayTlsMode.MUTUAL ? ClientAuth.REQUIRE : ClientAuth.NONE,
         allowPlaintext || plaintext,
-        ChannelCustomizer.NONE);
+        ChannelCustomizer.NONE,
+        /* stateDirectoryId= */ "",
+        negotiatesHttp2);
   }
 
   /**
@@ -340,7 +355,10 @@ public final class ChannelFactory implements TransportFactory {
                 if (credentials != null && credentials.getConfig().connectsWithTls()) {
                   channel
                       .pipeline()
-                      .addLast(credentials.getClientContext().newHandler(channel.alloc()));
+                      .addLast(
+                          credentials
+                              .getClientContext(negotiatesHttp2)
+                              .newHandler(channel.alloc()));
                 }
                 initializer.accept(channel);
               }
@@ -456,7 +474,10 @@ public final class ChannelFactory implements TransportFactory {
     }
 
     private SslHandler createTlsHandler(TlsCredentials serverCredentials, Channel channel) {
-      SslHandler tls = serverCredentials.getServerContext(clientAuth).newHandler(channel.alloc());
+      SslHandler tls =
+          serverCredentials
+              .getServerContext(clientAuth, negotiatesHttp2)
+              .newHandler(channel.alloc());
       if (!acceptsPeers) {
         tls.setHandshakeTimeoutMillis(0);
       }

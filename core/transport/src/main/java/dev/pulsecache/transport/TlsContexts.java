@@ -9,6 +9,8 @@ import dev.pulsecache.config.TlsConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -54,6 +56,13 @@ final class TlsContexts {
     }
   }
 
+  private static final ApplicationProtocolConfig HTTP2 =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_2);
+
   final PemFiles files;
   final SslContext clientContext;
   final Instant certificateExpiry;
@@ -62,6 +71,12 @@ final class TlsContexts {
   private final TlsConfig config;
   private final ClusterTrustManager trustManager;
   private final Map<ClientAuth, SslContext> serverContexts = new EnumMap<>(ClientAuth.class);
+
+  @GuardedBy("this")
+  private final Map<ClientAuth, SslContext> http2ServerContexts = new EnumMap<>(ClientAuth.class);
+
+  @GuardedBy("this")
+  private @Nullable SslContext http2ClientContext;
 
   @GuardedBy("this")
   private @Nullable SSLContext jdkClientContext;
@@ -99,13 +114,7 @@ final class TlsContexts {
     }
     clientContext = buildContext(this::createClientBuilder);
     for (ClientAuth clientAuth : ClientAuth.values()) {
-      serverContexts.put(
-          clientAuth,
-          buildContext(
-              () ->
-                  SslContextBuilder.forServer(
-                          openText(files.certificate()), openText(files.privateKey()))
-                      .clientAuth(clientAuth)));
+      serverContexts.put(clientAuth, buildContext(() -> createServerBuilder(clientAuth)));
     }
     checkPrivateKey();
   }
@@ -121,6 +130,20 @@ final class TlsContexts {
 
   SslContext getServerContext(ClientAuth clientAuth) {
     return Objects.requireNonNull(serverContexts.get(clientAuth));
+  }
+
+  synchronized SslContext getHttp2ServerContext(ClientAuth clientAuth) {
+    return http2ServerContexts.computeIfAbsent(
+        clientAuth,
+        _ -> buildContext(() -> createServerBuilder(clientAuth).applicationProtocolConfig(HTTP2)));
+  }
+
+  synchronized SslContext getHttp2ClientContext() {
+    if (http2ClientContext == null) {
+      http2ClientContext =
+          buildContext(() -> createClientBuilder().applicationProtocolConfig(HTTP2));
+    }
+    return http2ClientContext;
   }
 
   private static Stream<Instant> streamExpiries(Stream<X509Certificate> certificates) {
@@ -165,6 +188,11 @@ final class TlsContexts {
       destination.writeInbound(bytes);
     }
     return hasOutput;
+  }
+
+  private SslContextBuilder createServerBuilder(ClientAuth clientAuth) {
+    return SslContextBuilder.forServer(openText(files.certificate()), openText(files.privateKey()))
+        .clientAuth(clientAuth);
   }
 
   private SslContextBuilder createClientBuilder() {

@@ -83,12 +83,14 @@ public final class TlsCredentials {
     return contexts.getJdkClientContext();
   }
 
-  SslContext getClientContext() {
-    return contexts.clientContext;
+  SslContext getClientContext(boolean negotiatesHttp2) {
+    return negotiatesHttp2 ? contexts.getHttp2ClientContext() : contexts.clientContext;
   }
 
-  SslContext getServerContext(ClientAuth clientAuth) {
-    return contexts.getServerContext(clientAuth);
+  SslContext getServerContext(ClientAuth clientAuth, boolean negotiatesHttp2) {
+    return negotiatesHttp2
+        ? contexts.getHttp2ServerContext(clientAuth)
+        : contexts.getServerContext(clientAuth);
   }
 
   TlsConfig getConfig() {

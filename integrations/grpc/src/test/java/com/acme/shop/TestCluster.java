@@ -199,7 +199,7 @@ final class TestCluster implements AutoCloseable {
     return resource;
   }
 
-  private static Address allocateAddress() throws IOException {
+  static Address allocateAddress() throws IOException {
     try (var socket =
         new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
       return Address.ofLoopback(socket.getLocalPort());

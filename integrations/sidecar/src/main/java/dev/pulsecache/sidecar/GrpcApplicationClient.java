@@ -11,6 +11,7 @@ import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.http2.Http2Client;
 import dev.pulsecache.sidecar.http2.ResponseReader;
 import dev.pulsecache.sidecar.http2.ResponseReader.Response;
+import dev.pulsecache.sidecar.http2.StreamBudget;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -40,9 +41,10 @@ final class GrpcApplicationClient implements ApplicationConnections {
   /** When the application last responded, or got a call while it had no other. */
   private long lastProgressNs;
 
-  GrpcApplicationClient(IoLoop loop, InetSocketAddress address, Duration pingTimeout) {
+  GrpcApplicationClient(
+      IoLoop loop, StreamBudget budget, InetSocketAddress address, Duration pingTimeout) {
     this.loop = loop;
-    this.connection = new Http2Client(loop, ChannelFactory.LOOPBACK, address);
+    this.connection = new Http2Client(loop, ChannelFactory.LOOPBACK, budget, address);
     this.pingTimeoutNs = pingTimeout.toNanos();
   }
 

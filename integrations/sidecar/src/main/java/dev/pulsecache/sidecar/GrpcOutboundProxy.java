@@ -17,6 +17,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.http2.Http2Client;
 import dev.pulsecache.sidecar.http2.IncomingCall;
+import dev.pulsecache.sidecar.http2.StreamBudget;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import java.net.InetSocketAddress;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class GrpcOutboundProxy {
   private final IoLoop loop;
   private final ChannelFactory factory;
+  private final StreamBudget budget;
   private final ServiceNode node;
   private final ContextResolver resolver;
   private final Map<Address, Http2Client> clientsByAddress = new HashMap<>();
@@ -41,7 +43,12 @@ final class GrpcOutboundProxy {
       new HashMap<>();
 
   GrpcOutboundProxy(
-      IoLoop loop, ChannelFactory factory, ServiceNode node, ContextResolver resolver) {
+      IoLoop loop,
+      ChannelFactory factory,
+      StreamBudget budget,
+      ServiceNode node,
+      ContextResolver resolver) {
+    this.budget = budget;
     this.loop = loop;
     this.factory = factory;
     this.node = node;
@@ -156,7 +163,10 @@ final class GrpcOutboundProxy {
 
     private Http2Client createClient(Address address) {
       return new Http2Client(
-          loop, factory, InetSocketAddress.createUnresolved(address.host(), address.port()));
+          loop,
+          factory,
+          budget,
+          InetSocketAddress.createUnresolved(address.host(), address.port()));
     }
 
     void handleClose() {

@@ -10,7 +10,6 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.GrpcConfig;
 import dev.pulsecache.config.InstanceConfig;
-import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.SidecarConfig;
@@ -20,6 +19,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.sidecar.http2.Http2Server;
+import dev.pulsecache.sidecar.http2.StreamBudget;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -46,6 +46,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   private final SidecarConfig settings;
   private final ServiceNode node;
   private final RequestContexts contexts = new RequestContexts();
+  private final StreamBudget streamBudget = new StreamBudget();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private final ApplicationMonitor monitor;
 
@@ -68,7 +69,8 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
           grpc == null
               ? new ApplicationClient(
                   loop, applicationAddress, config.requestTimeout(), /* trustsFraming= */ false)
-              : new GrpcApplicationClient(loop, applicationAddress, config.requestTimeout());
+              : new GrpcApplicationClient(
+                  loop, streamBudget, applicationAddress, config.requestTimeout());
       closeActions.push(() -> loop.runUnlessStopped(client::close));
       var sockets = new SocketTable(applicationAddress);
       closeActions.push(() -> loop.runUnlessStopped(sockets::close));
@@ -174,12 +176,17 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     InetSocketAddress address = getLocalAddress(settings.grpcProxyPort());
     var proxy =
         new GrpcOutboundProxy(
-            loop, createGrpcFactory(options), node, createResolver(sockets, address));
+            loop,
+            options.channelFactory().createHttp2Factory(),
+            streamBudget,
+            node,
+            createResolver(sockets, address));
     closeActions.push(() -> loop.runUnlessStopped(proxy::close));
     var server =
         new Http2Server(
             loop,
             ChannelFactory.LOOPBACK,
+            streamBudget,
             address,
             call -> {
               monitor.recordOutboundRequest();
@@ -239,24 +246,14 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
       var server =
           new Http2Server(
               loop,
-              createGrpcFactory(options),
+              options.channelFactory().createHttp2Factory(),
+              streamBudget,
               address.toSocketAddress(),
               proxy::handleCall,
               () -> {});
       closeActions.push(server::close);
       inboundDrain = server::drain;
     }
-  }
-
-  /** The gateway's TLS negotiates no HTTP/2, which gRPC's clients and servers require. */
-  private ChannelFactory createGrpcFactory(NodeOptions options) {
-    ChannelFactory factory = options.channelFactory().createGatewayFactory();
-    if (factory.getCredentials() != null) {
-      throw new InvalidInputException(
-          "services.%s: a sidecar accepts and forwards gRPC only in plaintext, so it needs security.tls.gateway: plaintext"
-              .formatted(service.name()));
-    }
-    return factory;
   }
 
   /** Instances of one service on one host use consecutive ports, in the order of the file. */

@@ -26,12 +26,15 @@ public final class Http2Client {
 
   private final IoLoop loop;
   private final ChannelFactory factory;
+  private final StreamBudget budget;
   private final InetSocketAddress address;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private boolean isClosed;
 
   /** An unresolved {@code address} is looked up for each connection. */
-  public Http2Client(IoLoop loop, ChannelFactory factory, InetSocketAddress address) {
+  public Http2Client(
+      IoLoop loop, ChannelFactory factory, StreamBudget budget, InetSocketAddress address) {
+    this.budget = budget;
     this.loop = loop;
     this.factory = factory;
     this.address = address;
@@ -77,6 +80,7 @@ public final class Http2Client {
       Http2Pipeline.addHandlers(
           channel,
           Http2FrameCodecBuilder.forClient().encoderEnforceMaxConcurrentStreams(true),
+          budget,
           new ChannelInboundHandlerAdapter(),
           this::retire,
           this::retire);

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 final class Http2Pipeline extends ChannelInboundHandlerAdapter {
   private static final Logger logger = LoggerFactory.getLogger(Http2Pipeline.class);
+
+  static final AttributeKey<StreamBudget> BUDGET = AttributeKey.valueOf("pulse.streamBudget");
 
   /** What a stream that nobody reads holds in memory. */
   private static final int STREAM_WINDOW_BYTES = 256 << 10;
@@ -46,6 +49,7 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
   static void addHandlers(
       Channel channel,
       Http2FrameCodecBuilder codec,
+      StreamBudget budget,
       ChannelHandler streamInitializer,
       Runnable failureListener,
       Runnable goAwayListener) {
@@ -54,6 +58,7 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
             .initialWindowSize(STREAM_WINDOW_BYTES)
             .maxConcurrentStreams(MAX_STREAM_COUNT)
             .maxHeaderListSize(MAX_METADATA_BYTES);
+    channel.attr(BUDGET).set(budget);
     channel
         .pipeline()
         .addLast(
@@ -67,6 +72,7 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
                 .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
                 .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
                 .build(),
+            budget.createHandler(),
             new Http2MultiplexHandler(streamInitializer),
             new Http2Pipeline(failureListener, goAwayListener));
   }
@@ -76,6 +82,13 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first != null) {
       first.close();
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    if (context.channel().isActive()) {
+      channelActive(context);
     }
   }
 

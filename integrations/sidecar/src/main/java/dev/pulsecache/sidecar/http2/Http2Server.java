@@ -5,6 +5,8 @@ import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import java.io.IOException;
@@ -16,13 +18,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Accepts plaintext HTTP/2 connections. Public methods are thread-safe. */
+/** Accepts HTTP/2 connections. Public methods are thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class Http2Server implements AutoCloseable {
   /** A stream may never end by itself. */
   private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Covers the TLS handshake. */
+  private static final long PREFACE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
+
   private final IoLoop loop;
+  private final StreamBudget streamBudget;
   private final Channel serverChannel;
   private final Set<Channel> connections = new HashSet<>();
   private final ByteBudget bodyBudget = new ByteBudget();
@@ -40,11 +46,13 @@ public final class Http2Server implements AutoCloseable {
   public Http2Server(
       IoLoop loop,
       ChannelFactory factory,
+      StreamBudget streamBudget,
       InetSocketAddress address,
       Consumer<IncomingCall> handler,
       Runnable failureListener)
       throws IOException {
     this.loop = loop;
+    this.streamBudget = streamBudget;
     this.handler = handler;
     this.failureListener = failureListener;
     this.serverChannel =
@@ -56,7 +64,23 @@ public final class Http2Server implements AutoCloseable {
             failureListener);
   }
 
-  private void addConnection(Channel connection) {
+  /** The codec writes first, so it must wait until it is known whether the client uses TLS. */
+  private final class PrefaceHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      addHandlers(context.channel());
+      context.pipeline().remove(this);
+      context.fireChannelRead(bytes);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      failureListener.run();
+      context.close();
+    }
+  }
+
+  private void addHandlers(Channel connection) {
     var streamInitializer =
         new ChannelInitializer<>() {
           @Override
@@ -69,14 +93,29 @@ public final class Http2Server implements AutoCloseable {
     Http2Pipeline.addHandlers(
         connection,
         Http2FrameCodecBuilder.forServer(),
+        streamBudget,
         streamInitializer,
         failureListener,
         () -> {});
+  }
+
+  private void addConnection(Channel connection) {
+    connection.pipeline().addLast(new PrefaceHandler());
+    IoLoop.Timer timer =
+        loop.schedule(
+            () -> {
+              if (connection.pipeline().get(PrefaceHandler.class) != null) {
+                failureListener.run();
+                connection.close();
+              }
+            },
+            PREFACE_TIMEOUT_NS);
     connections.add(connection);
     connection
         .closeFuture()
         .addListener(
             _ -> {
+              timer.cancel();
               connections.remove(connection);
               checkDrained();
             });

@@ -49,6 +49,7 @@ public final class IncomingCall extends StreamHandler {
   private @Nullable Http2Headers headers;
   private @Nullable Consumer<byte @Nullable []> bodyConsumer;
   private @Nullable Channel serverStream;
+  private @Nullable ResponseRelay responseRelay;
   private Runnable closeListener = () -> {};
   private boolean hasSentHeaders;
   private boolean isAnswered;
@@ -123,7 +124,7 @@ public final class IncomingCall extends StreamHandler {
     } else if (isAnswered) {
       ReferenceCountUtil.release(frame);
     } else if (serverStream != null) {
-      serverStream.writeAndFlush(frame);
+      requireNonNull(responseRelay).relayFrame(serverStream, frame);
       updateReading(stream, serverStream);
     } else if (bodyConsumer == null) {
       queuedFrames.add(frame);
@@ -149,8 +150,9 @@ public final class IncomingCall extends StreamHandler {
           1, new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(body.getBytes()), hasCollectedEnd));
     }
     stream.config().setAutoRead(false);
+    responseRelay = new ResponseRelay();
     server.openStream(
-        new ResponseRelay(),
+        responseRelay,
         this::startForwarding,
         cause -> sendStatus(GrpcMessages.UNAVAILABLE, "cannot connect: " + cause.getMessage()));
   }
@@ -168,7 +170,9 @@ public final class IncomingCall extends StreamHandler {
     List<Http2StreamFrame> frames = List.copyOf(queuedFrames);
     queuedFrames.clear();
     opened.write(frames.getFirst()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    frames.subList(1, frames.size()).forEach(opened::write);
+    for (Http2StreamFrame frame : frames.subList(1, frames.size())) {
+      requireNonNull(responseRelay).relayFrame(opened, frame);
+    }
     opened.flush();
     updateReading(stream, opened);
   }
@@ -285,7 +289,7 @@ public final class IncomingCall extends StreamHandler {
       if (hasEnded) {
         sendLastFrame(frame);
       } else {
-        stream.writeAndFlush(frame);
+        IncomingCall.this.relayFrame(stream, frame);
         updateReading(requireNonNull(serverStream), stream);
       }
     }

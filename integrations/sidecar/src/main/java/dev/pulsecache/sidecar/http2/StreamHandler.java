@@ -1,14 +1,19 @@
 package dev.pulsecache.sidecar.http2;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2ResetFrame;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrame;
 import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +27,8 @@ abstract class StreamHandler extends ChannelInboundHandlerAdapter {
   /** The error code with which the peer has reset or refused the stream. */
   @Nullable Long resetCode;
 
+  private StreamBudget.@Nullable Account account;
+
   /** Takes ownership of a headers or data frame, which another stream may send. */
   abstract void handleFrame(Http2StreamFrame frame);
 
@@ -31,6 +38,39 @@ abstract class StreamHandler extends ChannelInboundHandlerAdapter {
   void handleReset() {}
 
   @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    var stream = (Http2StreamChannel) context.channel();
+    StreamBudget budget = stream.parent().attr(Http2Pipeline.BUDGET).get();
+    account = budget.new Account(stream.stream(), () -> releaseMemory(stream));
+  }
+
+  @Override
+  public final void handlerRemoved(ChannelHandlerContext context) {
+    requireNonNull(account).close();
+  }
+
+  /** gRPC reports this error code as RESOURCE_EXHAUSTED. */
+  private void releaseMemory(Channel stream) {
+    resetCode = Http2Error.ENHANCE_YOUR_CALM.code();
+    if (stream.parent().isWritable()) {
+      stream.writeAndFlush(new DefaultHttp2ResetFrame(resetCode));
+    } else { // The stream's data would stay until the peer reads the reset.
+      Http2Pipeline.abortConnection(stream.parent());
+    }
+    stream.close();
+  }
+
+  /**
+   * Writes a frame of another stream to this handler's {@code stream}, and charges it until sent.
+   */
+  final void relayFrame(Channel stream, Http2StreamFrame frame) {
+    StreamBudget.Account charged = requireNonNull(account);
+    long byteCount = StreamBudget.measureBytes(frame);
+    charged.addBytes(byteCount);
+    stream.writeAndFlush(frame).addListener(_ -> charged.addBytes(-byteCount));
+  }
+
+  @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
     switch (message) {
       case Http2HeadersFrame frame -> {
@@ -38,6 +78,7 @@ abstract class StreamHandler extends ChannelInboundHandlerAdapter {
         handleFrame(new DefaultHttp2HeadersFrame(frame.headers(), hasEnded));
       }
       case Http2DataFrame frame -> {
+        requireNonNull(account).addBytes(-StreamBudget.measureBytes(frame));
         hasEnded = frame.isEndStream();
         handleFrame(new DefaultHttp2DataFrame(frame.content(), hasEnded));
       }

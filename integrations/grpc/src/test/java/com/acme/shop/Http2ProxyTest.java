@@ -1,0 +1,220 @@
+package com.acme.shop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.sidecar.http2.Http2Client;
+import dev.pulsecache.sidecar.http2.Http2Server;
+import dev.pulsecache.sidecar.http2.StreamBudget;
+import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.transport.ChannelCustomizer;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.DevelopmentCertificates;
+import dev.pulsecache.transport.EpollLoop;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The sidecar's HTTP/2 between a client and a server of grpc-java. */
+@Timeout(120)
+class Http2ProxyTest {
+  private static final Product LARGE_PRODUCT =
+      Product.newBuilder().setImage(ByteString.copyFrom(new byte[2 << 20])).build();
+
+  private static TlsConfig files;
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private final AtomicInteger cancelledCount = new AtomicInteger();
+
+  private final class EchoService extends CatalogGrpc.CatalogImplBase {
+    @Override
+    public void putProduct(Product product, StreamObserver<Product> observer) {
+      observer.onNext(product);
+      observer.onCompleted();
+    }
+
+    @Override
+    public StreamObserver<Product> echoProducts(StreamObserver<Product> observer) {
+      ((ServerCallStreamObserver<Product>) observer)
+          .setOnCancelHandler(cancelledCount::incrementAndGet);
+      observer.onNext(LARGE_PRODUCT);
+      return observer;
+    }
+  }
+
+  @BeforeAll
+  static void createCertificates(@TempDir Path directory) throws Exception {
+    files = DevelopmentCertificates.createFiles(directory, "shop", List.of("127.0.0.1"));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void resetsUnreadStreamsAboveBudget() throws Exception {
+    Address proxy =
+        startProxy(
+            ChannelFactory.LOOPBACK, InsecureServerCredentials.create(), new StreamBudget(2 << 20));
+    // By default, grpc-java would raise its windows until it has buffered every message itself.
+    ManagedChannel slowChannel =
+        NettyChannelBuilder.forTarget(proxy.toString())
+            .usePlaintext()
+            .flowControlWindow(64 << 10)
+            .build();
+    resources.push(slowChannel::shutdownNow);
+    Queue<Status.Code> codes = new ConcurrentLinkedQueue<>();
+    List<ClientCall<Product, Product>> calls =
+        Stream.generate(
+                () -> slowChannel.newCall(CatalogGrpc.getEchoProductsMethod(), CallOptions.DEFAULT))
+            .limit(64)
+            .toList();
+    for (ClientCall<Product, Product> call : calls) {
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              codes.add(status.getCode());
+            }
+          },
+          new Metadata());
+    }
+    // Each stream that remains holds its window of 256 KiB, or at least half of it.
+    StoreCluster.waitUntil(() -> cancelledCount.get() >= 48);
+    calls.forEach(call -> call.request(1)); // grpc-java reports a status only after earlier data.
+    StoreCluster.waitUntil(() -> codes.contains(Status.Code.RESOURCE_EXHAUSTED));
+    slowChannel.shutdownNow();
+
+    // Passing ten times the budget leaks no charge.
+    var stub = CatalogGrpc.newBlockingStub(connect(proxy, InsecureChannelCredentials.create()));
+    var call = CatalogGrpc.newBlockingV2Stub(stub.getChannel()).echoProducts();
+    assertThat(call.read()).isEqualTo(LARGE_PRODUCT);
+    for (int index = 0; index < 5; index++) {
+      call.write(LARGE_PRODUCT);
+      assertThat(call.read()).isEqualTo(LARGE_PRODUCT);
+    }
+    for (int index = 0; index < 1000; index++) {
+      stub.putProduct(Product.getDefaultInstance());
+    }
+  }
+
+  @Test
+  void requiresMutualTlsInBothDirections() throws Exception {
+    Address proxy = startProxy(createFactory("require"), createServerTls(), new StreamBudget());
+    assertThat(echoProduct(proxy, createClientTls().build())).isEqualTo(LARGE_PRODUCT);
+    ChannelCredentials anonymous =
+        TlsChannelCredentials.newBuilder()
+            .trustManager(files.trustedCertificatesFile().toFile())
+            .build();
+    for (ChannelCredentials refused : List.of(anonymous, InsecureChannelCredentials.create())) {
+      assertThatThrownBy(() -> echoProduct(proxy, refused)).hasMessageStartingWith("UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void acceptsTlsAndPlaintextDuringChange() throws Exception {
+    Address proxy =
+        startProxy(createFactory("allow"), InsecureServerCredentials.create(), new StreamBudget());
+    assertThat(echoProduct(proxy, createClientTls().build())).isEqualTo(LARGE_PRODUCT);
+    assertThat(echoProduct(proxy, InsecureChannelCredentials.create())).isEqualTo(LARGE_PRODUCT);
+  }
+
+  private static ChannelFactory createFactory(String mode) {
+    Map<String, String> tls =
+        Map.of(
+            "certificate", files.certificateFile().toString(),
+            "private_key", files.privateKeyFile().toString(),
+            "trusted_certificates", files.trustedCertificatesFile().toString(),
+            "mode", mode);
+    ClusterFile file =
+        ClusterFile.parse("{name: shop, services: {front: {}}}")
+            .withField("security", Map.of("tls", tls));
+    return ChannelFactory.create(file.getConfig(), ChannelCustomizer.NONE).createHttp2Factory();
+  }
+
+  private static TlsChannelCredentials.Builder createClientTls() throws IOException {
+    return TlsChannelCredentials.newBuilder()
+        .keyManager(files.certificateFile().toFile(), files.privateKeyFile().toFile())
+        .trustManager(files.trustedCertificatesFile().toFile());
+  }
+
+  private static ServerCredentials createServerTls() throws IOException {
+    return TlsServerCredentials.newBuilder()
+        .keyManager(files.certificateFile().toFile(), files.privateKeyFile().toFile())
+        .trustManager(files.trustedCertificatesFile().toFile())
+        .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+        .build();
+  }
+
+  private Address startProxy(
+      ChannelFactory factory, ServerCredentials credentials, StreamBudget budget)
+      throws IOException {
+    Server server =
+        NettyServerBuilder.forAddress(Address.ofLoopback(0).toSocketAddress(), credentials)
+            .addService(new EchoService())
+            .build()
+            .start();
+    resources.push(server::shutdownNow);
+    var loop = new EpollLoop("proxy");
+    resources.push(loop);
+    var client =
+        new Http2Client(
+            loop, factory, budget, Address.ofLoopback(server.getPort()).toSocketAddress());
+    Address address = TestCluster.allocateAddress();
+    resources.push(
+        new Http2Server(
+            loop,
+            factory,
+            budget,
+            address.toSocketAddress(),
+            call -> call.forward(client),
+            () -> {}));
+    return address;
+  }
+
+  private Product echoProduct(Address address, ChannelCredentials credentials) {
+    return CatalogGrpc.newBlockingStub(connect(address, credentials)).putProduct(LARGE_PRODUCT);
+  }
+
+  private ManagedChannel connect(Address address, ChannelCredentials credentials) {
+    ManagedChannel channel = Grpc.newChannelBuilder(address.toString(), credentials).build();
+    resources.push(channel::shutdownNow);
+    return channel;
+  }
+}
