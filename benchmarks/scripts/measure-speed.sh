@@ -73,9 +73,9 @@ measure_cached_page() {
 storefront=$workloads/pullwick-peak.yaml
 for part in "${parts[@]}"; do
   case $part in
-    storefront) measure_goodput "$part" "$storefront" --codec default --rate-factor 2 ;;
-    padding) measure_goodput "$part" "$storefront" --codec padding --rate-factor 2 ;;
-    two-gateways) measure_goodput "$part" "$storefront" "$workloads/two-gateways.yaml" --codec default --rate-factor 2 ;;
+    storefront) measure_goodput "$part" "$storefront" --codec default --rate-factor 3 ;;
+    padding) measure_goodput "$part" "$storefront" --codec padding --rate-factor 3 ;;
+    two-gateways) measure_goodput "$part" "$storefront" "$workloads/two-gateways.yaml" --codec default --rate-factor 3 ;;
     social-feed | hotel-reservation) measure_goodput "$part" "$workloads/$part.yaml" --codec default ;;
     off)
       search_rate "$part" "$storefront" --codec default --mode off --rate-factor 0.25

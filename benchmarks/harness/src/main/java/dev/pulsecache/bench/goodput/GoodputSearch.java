@@ -60,7 +60,7 @@ public final class GoodputSearch {
   }
 
   public GoodputResult findGoodput() throws IOException, InterruptedException {
-    Staircase staircase = runWarmup();
+    Staircase staircase = runWarmup(warmupS / 4);
     // Errors have a sharp threshold, so its first crossing in each direction locates it.
     double startFactor = staircase.getFactor() * (1 + INITIAL_STEP);
     findCapacity(new Staircase(startFactor, ERROR_LIMIT_STEP), Limits.ERRORS, 2);
@@ -80,7 +80,8 @@ public final class GoodputSearch {
    * the warm-up. Fewer probes give a coarser result, which is still a rate that held.
    */
   public GoodputResult findGoodput(int probeCount) throws IOException, InterruptedException {
-    double estimate = runWarmup().getFactor();
+    // Refusals of a cold cluster would lower the rate further than a few probes can raise it again.
+    double estimate = runWarmup(warmupS / 2).getFactor();
     var staircase = new Staircase(estimate, FULL_LENGTH_STEP);
     for (int count = 0; count < probeCount; count++) {
       staircase.addOutcome(
@@ -92,10 +93,10 @@ public final class GoodputSearch {
   }
 
   /** Latency alone does not lower the rate below the workload's, which would slow the warm-up. */
-  private Staircase runWarmup() throws IOException, InterruptedException {
-    prober.runRamp(warmupS / 4);
+  private Staircase runWarmup(int rampS) throws IOException, InterruptedException {
+    prober.runRamp(rampS);
     var staircase = new Staircase(1, INITIAL_STEP);
-    for (int timeS = warmupS / 4; timeS < warmupS && staircase.getFactor() > MIN_RATE_FACTOR; ) {
+    for (int timeS = rampS; timeS < warmupS && staircase.getFactor() > MIN_RATE_FACTOR; ) {
       Probe probe = runStep(staircase, Limits.LATENCY_AND_ERRORS);
       if (probe.passed() || probe.rateFactor() > 1 || !Limits.ERRORS.areMet(probe.figures())) {
         staircase.addOutcome(probe.passed());
