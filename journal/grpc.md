@@ -157,3 +157,37 @@ That is 1.5 to 2.1 times, and misses the goal of 3. A wrong guess was that one m
 for more than 75 s, and the baseline was still rising at the end. A third pair was not run. The workload also limits the gain, since each key
 is written in 15% of its requests: those writes pass two more proxy hops than in the baseline, and at least 15% of the reads miss. The
 next step is a profile of each process, on more cores.
+
+### The chain on six exclusive cores
+
+One more pair, cached first, with the load generator on the same cores. It preceded `StreamBudget`'s copy of each frame.
+
+| Seconds | Plain, requests/s | Cached | Ratio | Plain, µs of CPU | Cached |
+|---|--:|--:|--:|--:|--:|
+| 0 to 25 | 544 | 761 | 1.4 | 9,196 | 6,944 |
+| 25 to 50 | 1,365 | 2,753 | 2.0 | 3,078 | 1,888 |
+| 50 to 75 | 1,826 | 6,542 | 3.6 | 1,864 | 559 |
+| 75 to 100 | 1,822 | 6,375 | 3.5 | 1,725 | 540 |
+| 100 to 125 | 1,815 | 6,898 | 3.8 | 1,731 | 526 |
+| 125 to 150 | 1,811 | 7,449 | 4.1 | 1,728 | 458 |
+
+No code change caused this gain; the earlier pairs probably still measured the compilers. Both sides are now limited by the one thread of the Node.js
+storefront (86% and 95% of a core), which with the cache still handles every write and miss. Three alternating pairs remain to be run.
+
+### A miss of 1 MiB
+
+A profile and a shortened copy of the benchmark (rounds 4 to 6 of 2 s, six exclusive cores, one run of each variant) found two causes.
+The serial collector was a wrong guess: it took 5% of the event loops' CPU time.
+
+| Variant | 1 thread: misses/s | Time over plain | 8 threads: misses/s | Time over plain |
+|---|--:|--:|--:|--:|
+| Before | 280 to 332 | 1.64 to 1.69 | 369 to 429 | 2.97 to 3.31 |
+| `FrameCumulator` | 339 to 345 | 1.36 to 1.45 | 413 to 642 | 2.16 to 3.40 |
+| Also a poll of `ResponsePacer` every 0.1 ms | 266 to 446 | 1.22 to 1.55 | 638 to 725 | 1.79 to 2.09 |
+
+The receiver merged a large frame's reads by doubling one buffer, and Netty pools no buffer above 1 MiB, so it zeroed and faulted in 2 MiB for
+each response. The sender looked at a backlogged link once per millisecond, so the link was idle for much of each response. The pacer now polls
+every 0.1 ms, but only during the first 3 ms of a backlog, so that a stalled link costs no more than before; the table has the constant interval.
+
+The goal of 1.3 is still missed. The callee's event loop serializes the message, copies it into the `HttpMessage`, and copies that into an
+unpooled direct buffer, whereas plain gRPC copies once, on one thread per call. Writing the payload from pooled slices is the next step.

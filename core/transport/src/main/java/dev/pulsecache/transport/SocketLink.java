@@ -57,6 +57,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
         transport.getLoop(),
         expectedPeerId == null ? address : expectedPeerId,
         transport.getSettings().maxQueuedBytes());
+    setCumulator(FrameCumulator.INSTANCE);
     this.transport = transport;
     this.expectedPeerId = expectedPeerId;
     this.handshakeTimer =

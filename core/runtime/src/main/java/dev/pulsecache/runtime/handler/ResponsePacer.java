@@ -26,6 +26,12 @@ public final class ResponsePacer {
 
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
+  /** A fast link sends a response within one ordinary interval, and would then be idle. */
+  private static final long FAST_POLL_INTERVAL_NS = 100_000;
+
+  /** A link whose backlog lasts longer is not fast. */
+  private static final long FAST_POLL_DURATION_NS = 3_000_000;
+
   /** Bounds the time that one link takes from the loop. */
   private static final long MAX_POLL_DURATION_NS = 2_000_000;
 
@@ -38,6 +44,7 @@ public final class ResponsePacer {
   private final IoLoop loop;
   private final Clock clock;
   private final Queue<HeldResponse> heldResponses = new ArrayDeque<>();
+  private long backlogStartNs;
 
   public ResponsePacer(Link link, IoLoop loop, Clock clock) {
     this.link = link;
@@ -68,7 +75,8 @@ public final class ResponsePacer {
   public void holdResponse(Frame.Request request, BooleanConsumer sender) {
     long nowNs = clock.getMonotonicNs();
     if (heldResponses.isEmpty()) {
-      loop.schedule(this::sendHeldResponses, POLL_INTERVAL_NS);
+      backlogStartNs = nowNs;
+      loop.schedule(this::sendHeldResponses, FAST_POLL_INTERVAL_NS);
     } else if (nowNs - heldResponses.element().startNs > CONGESTION_DELAY_NS) {
       link.send(new Frame.Congestion(request.requestId(), CongestionSource.QUEUE));
     }
@@ -80,11 +88,16 @@ public final class ResponsePacer {
     while (!heldResponses.isEmpty()) {
       long nowNs = clock.getMonotonicNs();
       boolean isAwaited = link.isOpen() && nowNs < heldResponses.element().deadlineNs;
-      if (nowNs - startNs > MAX_POLL_DURATION_NS
-          || (isAwaited && link.getQueuedBytes() >= MAX_BACKLOG_BYTES)) {
+      if (nowNs - startNs > MAX_POLL_DURATION_NS) {
         loop.schedule(this::sendHeldResponses, POLL_INTERVAL_NS);
         return;
       }
+      if (isAwaited && link.getQueuedBytes() >= MAX_BACKLOG_BYTES) {
+        boolean isFast = nowNs - backlogStartNs < FAST_POLL_DURATION_NS;
+        loop.schedule(this::sendHeldResponses, isFast ? FAST_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
+        return;
+      }
+      backlogStartNs = nowNs;
       heldResponses.remove().sender.accept(isAwaited);
     }
   }
