@@ -3,7 +3,6 @@ package dev.pulsecache.postgres.barrier;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.monitor.DatabaseMonitor;
 import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.postgres.store.StoreAccess;
@@ -114,7 +113,7 @@ public final class BlockResolver {
       observation.transactionIdBound =
           Connections.useConnectionWithTimeout(
               dataSource,
-              DatabaseMonitor.POLL_TIMEOUT,
+              Connections.QUERY_TIMEOUT,
               connection -> Connections.queryLong(connection, "SELECT pg_current_xact_id()"));
     }
     return hasEnded(block.systemId(), observation.transactionIdBound, /* includesEarlier= */ true);
@@ -136,7 +135,7 @@ public final class BlockResolver {
   private boolean queryBoolean(String sql, Object... parameters) throws SQLException {
     return Connections.useConnectionWithTimeout(
         dataSource,
-        DatabaseMonitor.POLL_TIMEOUT,
+        Connections.QUERY_TIMEOUT,
         connection -> Connections.queryBoolean(connection, sql, parameters));
   }
 

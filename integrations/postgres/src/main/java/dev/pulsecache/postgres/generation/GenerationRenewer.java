@@ -3,13 +3,13 @@ package dev.pulsecache.postgres.generation;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.postgres.SqlFunction;
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.monitor.DatabaseMonitor;
 import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.StoreAccess;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -39,6 +39,8 @@ public final class GenerationRenewer {
   private final StoreLease lease;
   private final BooleanSupplier isPoolExhausted;
   private final AtomicReference<@Nullable Observation> pendingObservation = new AtomicReference<>();
+
+  private final AtomicBoolean isAdvanceRequested = new AtomicBoolean();
 
   /** The database whose generation this instance has advanced, or 0. */
   private volatile long advancedSourceId;
@@ -87,6 +89,13 @@ public final class GenerationRenewer {
     pendingObservation.set(new Observation(sourceId, clusterId, recorded));
   }
 
+  /**
+   * Makes an advance due at the next observation, since the instance that advanced may have failed.
+   */
+  public void requestAdvance() {
+    isAdvanceRequested.set(true);
+  }
+
   /** Returns whether no transaction can commit through a copy of the store any more. */
   public boolean hasExcludedCopies(long sourceId) {
     return advancedSourceId == sourceId && earlierTransactionIds.isEmpty();
@@ -114,6 +123,9 @@ public final class GenerationRenewer {
         highestNumber = new HighestNumber(lastRecorded.number(), nowNs);
       }
       dueAtNs = nowNs + 2 * INTERVAL_NS;
+    }
+    if (isAdvanceRequested.getAndSet(false)) {
+      dueAtNs = nowNs;
     }
     if (lease.hasOtherHolder()) {
       var _ = lease.fetchIncarnation(getDeadlineNs());
@@ -223,7 +235,7 @@ public final class GenerationRenewer {
   private <T> T useConnection(SqlFunction<T> function) throws SQLException {
     return isPoolExhausted.getAsBoolean()
         ? Connections.useSecondConnection(dataSource, function)
-        : Connections.usePoolWithTimeout(dataSource, DatabaseMonitor.POLL_TIMEOUT, function);
+        : Connections.usePoolWithTimeout(dataSource, Connections.QUERY_TIMEOUT, function);
   }
 
   private long getDeadlineNs() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.postgres.SqlFunction;
-import dev.pulsecache.postgres.monitor.DatabaseMonitor;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** JDBC steps that several classes share. */
 public final class Connections {
+  /** The timeout of the tracker's background queries. */
+  public static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
   private Connections() {}
 
   public static void executeSql(Connection connection, String sql) throws SQLException {
@@ -142,7 +144,7 @@ public final class Connections {
   public static <T> T useSecondConnection(DataSource pool, SqlFunction<T> function)
       throws SQLException {
     return useConnectionWithTimeout(
-        DataSources.findUnpooled(pool).orElse(pool), DatabaseMonitor.POLL_TIMEOUT, function);
+        DataSources.findUnpooled(pool).orElse(pool), QUERY_TIMEOUT, function);
   }
 
   /** Rolls back any open transaction, and sets the mode. */

@@ -10,6 +10,7 @@ import dev.pulsecache.postgres.generation.GenerationRenewer;
 import dev.pulsecache.postgres.generation.StoreLease;
 import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.postgres.jdbc.Connections.SqlCloseable;
+import dev.pulsecache.postgres.jdbc.DataSources;
 import dev.pulsecache.postgres.jdbc.PostgresDriver;
 import dev.pulsecache.postgres.jdbc.PostgresDriver.TransactionState;
 import dev.pulsecache.postgres.jdbc.UncacheableException;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,21 +49,24 @@ import org.slf4j.LoggerFactory;
  * closes the connection of the {@link ServerWatcher}, and when no poll has succeeded for {@link
  * #POLL_TIMEOUT}. So {@code pulse postgres detach} needs no answer from the cluster. While the poll
  * waits for a connection, the borrowers of the pool's connections poll in its place. The results
- * are also dropped when the {@link StoreLease} expires.
+ * are also dropped when the {@link StoreLease} expires. A poll of another instance can replace an
+ * own one; see {@link SharedPoll}.
  */
 public final class DatabaseMonitor implements AutoCloseable {
   /** The longest time for which any release keeps results without a confirmation. */
   public static final Duration LEASE_DURATION = Duration.ofSeconds(10);
 
-  public static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+  static final long POLL_INTERVAL_MS = 250;
 
   private static final Logger logger = LoggerFactory.getLogger(DatabaseMonitor.class);
-  private static final long POLL_INTERVAL_MS = 250;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final long POLL_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(2 * POLL_INTERVAL_MS);
   private static final long RESOLVER_INTERVAL_MS = 1000;
   private static final long TICK_INTERVAL_MS = 100;
   private static final long NO_LEASE = Long.MIN_VALUE;
   private static final long NOT_WAITING = Long.MAX_VALUE;
+  private static final String DETACHED_MESSAGE =
+      "the database is detached; run \"pulse postgres attach\"";
   private static final String LOCK_WAITERS_SQL =
       "SELECT count(*) FROM pg_catalog.pg_locks WHERE extract(epoch FROM clock_timestamp() - waitstart) * 1e9 >= ?";
 
@@ -76,6 +81,7 @@ public final class DatabaseMonitor implements AutoCloseable {
   private final GenerationRenewer generationRenewer;
   private final StoreLease storeLease;
   private final ServerWatcher watcher;
+  private final SharedPoll sharedPoll;
   private final ScheduledThreadPoolExecutor executor;
 
   /**
@@ -95,6 +101,7 @@ public final class DatabaseMonitor implements AutoCloseable {
   private final AtomicLong serverId = new AtomicLong();
   private final AtomicLong overduePollClaimedAtNs = new AtomicLong(NO_LEASE);
   private final AtomicBoolean isPollRequested = new AtomicBoolean();
+  private final Semaphore publicationPermit = new Semaphore(1);
   private volatile Session.@Nullable Database confirmedDatabase;
   private volatile @Nullable String attachmentProblem;
   private volatile long connectionRequestedAtNs = NOT_WAITING;
@@ -108,10 +115,10 @@ public final class DatabaseMonitor implements AutoCloseable {
 
   public DatabaseMonitor(DataSource dataSource, Set<String> poolSettings, StoreClient client) {
     this.dataSource = dataSource;
-    // One thread for each periodic task and for a requested poll, since each may block.
+    // One thread for each periodic task, a requested poll and a publication, since each may block.
     this.executor =
         new ScheduledThreadPoolExecutor(
-            7,
+            9,
             Thread.ofPlatform().name("pulse-postgres-monitor").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     this.sessions = new SessionCache(poolSettings);
@@ -130,7 +137,9 @@ public final class DatabaseMonitor implements AutoCloseable {
     this.commitGuard = new CommitGuard(dataSource, store, generationGuard, generationRenewer);
     this.watcher = new ServerWatcher(dataSource, () -> watchedStartId, store::getMonotonicNs);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
-    scheduleTask(this::pollDatabase, POLL_INTERVAL_MS);
+    this.sharedPoll = new SharedPoll(store);
+    scheduleTask(this::pollUnlessFollowing, POLL_INTERVAL_MS);
+    scheduleTask(this::followPoller, POLL_INTERVAL_MS);
     scheduleTask(this::resolveBlocks, RESOLVER_INTERVAL_MS);
     scheduleTask(() -> store.probeShardIfDue(sourceId.get()), TICK_INTERVAL_MS);
     scheduleTask(this::renewGeneration, TICK_INTERVAL_MS);
@@ -186,6 +195,7 @@ public final class DatabaseMonitor implements AutoCloseable {
     long nowNs = store.getMonotonicNs();
     long claimedAtNs = overduePollClaimedAtNs.get();
     return Math.max(confirmedAtNs.get(), claimedAtNs) < nowNs - POLL_OVERDUE_NS
+        && !isFollowing()
         && overduePollClaimedAtNs.compareAndSet(claimedAtNs, nowNs);
   }
 
@@ -266,8 +276,9 @@ public final class DatabaseMonitor implements AutoCloseable {
   @CanIgnoreReturnValue
   private boolean confirmAttachment(Session session, long startNs) throws UncacheableException {
     Session.Database database = session.database();
+    sharedPoll.observeDatabase(database);
     if (database.isDetached()) {
-      throw reportDetached("the database is detached; run \"pulse postgres attach\"");
+      throw reportDetached(DETACHED_MESSAGE);
     }
     if (sessions.updateDefaults(session) && revokeResults()) {
       logger.info(
@@ -348,11 +359,57 @@ public final class DatabaseMonitor implements AutoCloseable {
         && StoreAccess.awaitCompletion(executor.submit(poll), StoreAccess.READ_TIMEOUT_NS);
   }
 
+  private boolean isFollowing() {
+    return sharedPoll.findConfirmation() != null;
+  }
+
+  /** Only an own poll shows whether waiting commits have exhausted the pool. */
+  private void pollUnlessFollowing() {
+    if (!isFollowing() || store.stalledCommits.hasSlowCalls()) {
+      pollDatabase();
+      if (publicationPermit.tryAcquire()) {
+        executor.execute(this::publishPoll); // The store must not delay the next poll.
+      }
+    }
+  }
+
+  private void publishPoll() {
+    try {
+      sharedPoll.publishPoll();
+    } catch (ServiceException e) {
+      logger.debug("Cannot publish the poll of the database", e);
+    } finally {
+      publicationPermit.release();
+    }
+  }
+
+  private void followPoller() {
+    try {
+      if (sharedPoll.readReport()) {
+        generationRenewer.requestAdvance();
+        pollDatabase();
+        sharedPoll.publishPoll();
+      }
+    } catch (ServiceException e) {
+      logger.debug("Cannot share the poll of the database", e);
+    }
+    SharedPoll.Poll poll = sharedPoll.findConfirmation();
+    if (poll != null && !poll.state().database().isDetached()) {
+      confirmedAtNs.accumulateAndGet(poll.startNs(), Math::max);
+      storeLease.observeState(
+          new StoreLease.State(poll.state().leaseHolder(), poll.leaseRemainingMs()),
+          poll.startNs());
+    }
+  }
+
   private synchronized void pollDatabase() {
     connectionRequestedAtNs = Math.min(connectionRequestedAtNs, store.getMonotonicNs());
     try {
-      Connections.useConnectionWithTimeout(dataSource, POLL_TIMEOUT, this::pollSession);
+      if (!Connections.useConnectionWithTimeout(dataSource, POLL_TIMEOUT, this::pollSession)) {
+        sharedPoll.discardPoll();
+      }
     } catch (SQLException | ServiceException e) {
+      sharedPoll.discardPoll();
       // An exhausted pool is no sign of a change, so checkTimeouts handles a missing connection.
       if (e instanceof SQLException
           && connectionRequestedAtNs == NOT_WAITING
@@ -364,6 +421,7 @@ public final class DatabaseMonitor implements AutoCloseable {
     }
   }
 
+  /** Returns whether the polls of another instance may replace the next ones. */
   private boolean pollSession(Connection connection) throws SQLException {
     connectionRequestedAtNs = NOT_WAITING;
     long startNs = store.getMonotonicNs();
@@ -382,13 +440,25 @@ public final class DatabaseMonitor implements AutoCloseable {
         confirmedDatabase = null;
         revokeSource(previousSourceId);
       }
-      if (sessions.updatePolledSettings(session) && revokeResults()) {
+      boolean hasOtherSettings = sessions.updatePolledSettings(session);
+      if (hasOtherSettings && revokeResults()) {
         logger.info(
             "Dropped the results derived from PostgreSQL, because the settings of the pool's sessions have changed");
       }
-      if (!confirmAttachment(session, startNs) && needsBinding(session.database())) {
-        bindCluster(connection, session.database());
+      if (session.database().isDetached()) {
+        sharedPoll.observeDatabase(session.database());
+        var _ = reportDetached(DETACHED_MESSAGE);
+      } else if (!confirmAttachment(session, startNs)) {
+        if (needsBinding(session.database())) {
+          bindCluster(connection, session.database());
+        }
+        return false;
       }
+      // Any other class of pool may switch to another server or tenant in this instance alone.
+      if (hasOtherSettings || !DataSources.isUniform(dataSource)) {
+        return false;
+      }
+      sharedPoll.recordPoll(connection.getMetaData().getURL(), session, startNs);
       return true;
     } catch (UncacheableException e) {
       var _ = reportDetached(e.detail);
@@ -431,6 +501,9 @@ public final class DatabaseMonitor implements AutoCloseable {
   }
 
   private void resolveBlocks() {
+    if (isFollowing()) {
+      return;
+    }
     try {
       resolver.resolveBlocks(sourceId.get());
     } catch (SQLException | ServiceException e) {

@@ -17,7 +17,12 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerWatcher {
   private static final Logger logger = LoggerFactory.getLogger(ServerWatcher.class);
-  private static final int PING_INTERVAL_MS = 1000;
+  private static final int CHECK_INTERVAL_MS = 1000;
+
+  /** Below the idle timeouts of common proxies, and at most half of that of the server. */
+  private static final String PING_INTERVAL_MS_SQL =
+      "SELECT least(15000, nullif(extract(epoch FROM current_setting('idle_session_timeout')::interval) * 500, 0))::bigint";
+
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final DataSource pool;
@@ -49,14 +54,20 @@ final class ServerWatcher {
     }
     boolean isWatching = false;
     try (Connection connection = openConnection()) {
-      connection.setNetworkTimeout(Runnable::run, (int) DatabaseMonitor.POLL_TIMEOUT.toMillis());
+      connection.setNetworkTimeout(Runnable::run, (int) Connections.QUERY_TIMEOUT.toMillis());
       if (Connections.queryLong(connection, "SELECT pulse.get_start_id()") != startId) {
         throw new SQLException("a new connection leads to another server than those of the pool");
       }
+      long pingIntervalNs =
+          TimeUnit.MILLISECONDS.toNanos(Connections.queryLong(connection, PING_INTERVAL_MS_SQL));
+      long nextPingNs = clock.getAsLong();
       isWatching = true;
       while (startIdSupplier.getAsLong() == startId && !Thread.currentThread().isInterrupted()) {
-        PostgresDriver.awaitNotifications(connection, PING_INTERVAL_MS);
-        Connections.executeSql(connection, "SELECT"); // Prevents a timeout of the idle session.
+        if (clock.getAsLong() >= nextPingNs) {
+          Connections.executeSql(connection, "SELECT"); // Prevents a timeout of the idle session.
+          nextPingNs = clock.getAsLong() + pingIntervalNs;
+        }
+        PostgresDriver.awaitNotifications(connection, CHECK_INTERVAL_MS);
       }
       return false;
     } catch (SQLException e) {

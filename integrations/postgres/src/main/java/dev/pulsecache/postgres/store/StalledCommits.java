@@ -33,6 +33,10 @@ public final class StalledCommits {
     var _ = completion.whenComplete((_, _) -> slowCalls.remove(call));
   }
 
+  public boolean hasSlowCalls() {
+    return !slowCalls.isEmpty();
+  }
+
   public long countStalledCalls(long nowNs) {
     return slowCalls.stream().filter(call -> nowNs - call.startNs >= STALL_THRESHOLD_NS).count();
   }
