@@ -16,6 +16,7 @@ public final class CommitBarrier {
   private final Runnable releaseAction;
   private final AtomicBoolean isReleased = new AtomicBoolean();
 
+  /** Internal. Applications get a barrier from {@link PostgresTracker}. */
   public CommitBarrier(String receipt, SqlAction<Boolean> endCheck, Runnable releaseAction) {
     this.receipt = receipt;
     this.endCheck = endCheck;

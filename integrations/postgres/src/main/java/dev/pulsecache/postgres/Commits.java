@@ -43,10 +43,18 @@ record Commits(
       """
           + RoleChanges.CATALOG_WRITE_CONDITION;
 
-  private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
+  /** The commit check needs the receipt only on an unbound database, or in an earlier schema. */
+  private static final String CONFIRM_SQL =
+      "SELECT pulse.confirm_barrier(?), set_config('pulse.confirmed', ?, true) IS NULL";
 
   private record ChangedKeys(
-      String attachmentId, @Nullable Generation generation, Changes.Transaction transaction) {}
+      String attachmentId,
+      @Nullable Generation generation,
+      String text,
+      Changes.Transaction transaction) {}
+
+  /** {@code changes} is the value of {@code pulse.confirmed}. */
+  private record PassedBarrier(CommitBarrier barrier, String changes) {}
 
   /** Passes any barrier that the open transaction needs, and commits it. */
   void commitTransaction(Connection connection) throws SQLException {
@@ -87,20 +95,21 @@ record Commits(
 
   private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
       throws SQLException {
-    CommitBarrier barrier = blockChanges(connection);
-    if (barrier == null) {
+    PassedBarrier passed = blockChanges(connection);
+    if (passed == null) {
       commitListener.run();
       return Optional.empty();
     }
     try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
-      confirmation.setString(1, notifyListener(barrier).getReceipt());
+      confirmation.setString(1, notifyListener(passed.barrier).getReceipt());
+      confirmation.setString(2, passed.changes);
       confirmation.execute();
     }
-    return Optional.of(barrier);
+    return Optional.of(passed.barrier);
   }
 
   /** Returns null if the transaction needs no barrier. */
-  private @Nullable CommitBarrier blockChanges(Connection connection) throws SQLException {
+  private @Nullable PassedBarrier blockChanges(Connection connection) throws SQLException {
     ChangedKeys changedKeys =
         PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
             ? fetchChangedKeys(connection, /* checksCatalog= */ true)
@@ -123,7 +132,9 @@ record Commits(
       transaction = parsed.transaction().isSchemaVersion1() ? parsed.transaction() : transaction;
     }
     database.commitGuard.checkCommit(target, changedKeys.generation, deadline);
-    return blockWriter.passBarrier(target, transaction, deadline);
+    return new PassedBarrier(
+        blockWriter.passBarrier(target, transaction, deadline),
+        target.clusterId() + ":" + changedKeys.text);
   }
 
   /** Returns null if the transaction has changed nothing that is tracked. */
@@ -141,12 +152,13 @@ record Commits(
         return null;
       }
       String clusterId = requireNonNullElse(row.getString(3), "");
+      String text = row.getString(2) + keys.stripTrailing();
       return new ChangedKeys(
           clusterId.isEmpty() ? "" : clusterId + " " + getInstant(row, 4).toEpochMilli(),
           Generation.parse(row.getString(7)),
+          text,
           Changes.Transaction.parse(
-              row.getString(2) + keys.stripTrailing(),
-              Duration.between(getInstant(row, 5), getInstant(row, 6)).toNanos()));
+              text, Duration.between(getInstant(row, 5), getInstant(row, 6)).toNanos()));
     }
   }
 

@@ -124,19 +124,33 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.generate_row_function(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   tracked pulse.tracked_tables := pulse.get_tracked_table(target);
-  row_keys text;
+  row_keys text[];
 BEGIN
   -- OLD is NULL for an insert, and NEW for a delete. %I would not quote the keywords of PL/pgSQL.
-  SELECT format('array_remove(ARRAY[%s]::bigint[], NULL)', string_agg(
+  SELECT array_agg(
       format('CASE WHEN %1$s."%2$s" IS NOT NULL THEN hash_array_extended(ARRAY[%1$s."%2$s"], %3$L) END',
-             row_name, replace(column_name, '"', '""'), pulse.get_column_seed(tracked.table_key, column_name)), ', '))
+             row_name, replace(column_name, '"', '""'), pulse.get_column_seed(tracked.table_key, column_name)))
     INTO row_keys
     FROM unnest(tracked.column_names) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name;
+  -- Most transactions change one row, so a first change avoids the call and the arrays of record_change.
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.record_rows_%s() RETURNS trigger LANGUAGE plpgsql AS %L',
     to_hex(tracked.table_key),
-    format('DECLARE unused text; BEGIN unused := pulse.record_change(%L, %s); RETURN NULL; END',
-           tracked.table_key, row_keys));
+    format($body$
+      DECLARE
+        unused text;
+      BEGIN
+        IF current_setting('pulse.keys', true) <> '' THEN
+          unused := pulse.record_change(%L, array_remove(ARRAY[%s]::bigint[], NULL));
+        ELSE
+          unused := set_config('pulse.keys', concat_ws(' ', '', %s, ''), true);
+          PERFORM pulse.record_attachment(source_id, cluster_id) FROM pulse.installation;
+          unused := pulse.insert_guard_row();
+        END IF;
+        RETURN NULL;
+      END $body$,
+      tracked.table_key, array_to_string(row_keys, ', '),
+      array_to_string(row_keys || quote_literal(tracked.table_key), ', ')));
 END $$;
 
 CREATE OR REPLACE FUNCTION pulse.get_column_seed(table_key bigint, column_name text) RETURNS bigint

@@ -6,6 +6,7 @@
 --   pulse.cluster_id  the cluster to which the database is attached, if any
 --   pulse.generation  the generation that the cluster's store must have reached
 --   pulse.receipt     the cluster whose barrier the changes have passed, and their digest
+--   pulse.confirmed   optional: the same with the changes as text, which is cheaper to compare
 --
 -- A check is queued whenever pulse.keys stops being empty, and each check that passes empties it.
 -- So if RESET ALL hides changes, one check finds no keys and fails.
@@ -13,16 +14,27 @@
 -- The server initializes every expression anew in each transaction, so the path of a transaction
 -- with one change has as few as possible. An assignment costs less than PERFORM.
 
--- It has no search_path of its own, so every name must be qualified.
-CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql
+-- After SET CONSTRAINTS ALL IMMEDIATE, the check runs at once, and so only a trigger may call this
+-- directly. It has no search_path of its own, so every name must be qualified.
+CREATE OR REPLACE FUNCTION pulse.insert_guard_row() RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET enable_seqscan = off AS $$
 DECLARE
   guard_row pg_catalog.tid;
 BEGIN
-  SET CONSTRAINTS pulse.check_commit DEFERRED;
   INSERT INTO pulse.commit_guard VALUES ('') RETURNING ctid INTO guard_row;
   DELETE FROM pulse.commit_guard WHERE ctid OPERATOR(pg_catalog.=) guard_row;
 END $$;
+
+CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET CONSTRAINTS pulse.check_commit DEFERRED;
+  PERFORM pulse.insert_guard_row();
+END $$;
+
+-- Part of a transaction's first change. The lock shows the transaction to has_ended in a copy of
+-- this database on the same server.
+CREATE OR REPLACE FUNCTION pulse.record_attachment(source_id bigint, cluster_id bigint) RETURNS text LANGUAGE sql
+RETURN concat(set_config('pulse.cluster_id', cluster_id::text, true), pg_advisory_xact_lock_shared(source_id));
 
 -- Records a change. NULL row_keys, or more than about 1,000 keys in total, stand for all rows.
 CREATE OR REPLACE FUNCTION pulse.record_change(table_key bigint, row_keys bigint[]) RETURNS void
@@ -36,9 +48,7 @@ BEGIN
   IF (keys <> '') IS NOT TRUE THEN
     unused := set_config('pulse.keys',
       concat(' ', array_to_string(coalesce(row_keys, ARRAY[~table_key]) || table_key, ' '), ' '), true);
-    -- The lock shows the transaction to has_ended in a copy of this database on the same server.
-    PERFORM set_config('pulse.cluster_id', cluster_id::text, true), pg_advisory_xact_lock_shared(source_id)
-      FROM pulse.installation;
+    PERFORM pulse.record_attachment(source_id, cluster_id) FROM pulse.installation;
     unused := pulse.queue_commit_check();
     RETURN;
   END IF;
@@ -113,11 +123,18 @@ RETURN current_setting('pulse.receipt', true)
   OR current_setting('pulse.receipt', true)
     = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes_with_generation())), 'hex');
 
+CREATE OR REPLACE FUNCTION pulse.has_confirmed_changes(cluster_id bigint) RETURNS boolean LANGUAGE sql
+RETURN current_setting('pulse.confirmed', true) = cluster_id::text || ':' || pulse.format_changes();
+
+-- No transaction commits inside a trigger, so a check that another trigger fires is not the last.
+CREATE OR REPLACE FUNCTION pulse.is_nested_trigger() RETURNS boolean LANGUAGE sql
+RETURN pg_trigger_depth() > 1;
+
 -- A later change, by a deferred trigger for example, must queue another check.
 CREATE OR REPLACE FUNCTION pulse.finish_check() RETURNS text LANGUAGE sql
 RETURN set_config('pulse.keys', '', true) || pulse.require_durable_commit();
 
--- PostgreSQL 18 runs it as the owner of queue_commit_check, but with the session's search_path. So
+-- PostgreSQL 18 runs it as the owner of insert_guard_row, but with the session's search_path. So
 -- it must have no unqualified name and no operator. The functions above bind theirs at creation.
 CREATE OR REPLACE FUNCTION pulse.check_commit() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
@@ -126,7 +143,13 @@ DECLARE
 BEGIN
   -- Attaching truncates this table. So it waits for this transaction, or an older snapshot is empty.
   SELECT * INTO binding FROM pulse.binding;
-  IF binding.cluster_id IS NULL THEN
+  IF pulse.has_confirmed_changes(binding.cluster_id) THEN
+    unused := pulse.finish_check();
+    RETURN NULL;
+  ELSIF pulse.is_nested_trigger() THEN
+    PERFORM pulse.queue_commit_check();
+    RETURN NULL;
+  ELSIF binding.cluster_id IS NULL THEN
     PERFORM pulse.bind_cluster(id, 0) FROM pulse.get_receipt_cluster_id() AS id WHERE pulse.has_receipt(id);
     SELECT * INTO binding FROM pulse.binding;
   END IF;

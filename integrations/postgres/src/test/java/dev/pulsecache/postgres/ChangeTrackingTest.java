@@ -43,6 +43,13 @@ final class ChangeTrackingTest extends TrackerTestBase {
   }
 
   @Test
+  void tracksTableWithoutKeyColumns() {
+    commitSql("CREATE TABLE notes (body text); SELECT pulse.track_table('notes')");
+
+    assertFresh(new Query("TABLE notes"), "none", "INSERT INTO notes VALUES ('a'), ('b')", "a;b");
+  }
+
+  @Test
   void changeKeepsOtherRowsCached() {
     assertStaysCached(createPriceQuery(2), "UPDATE prices SET cents = cents + 1 WHERE id = 1");
   }
@@ -60,6 +67,11 @@ final class ChangeTrackingTest extends TrackerTestBase {
         "BEGIN; SAVEPOINT s; DELETE FROM prices; ROLLBACK TO s; DELETE FROM prices; COMMIT",
         "BEGIN; DELETE FROM prices; RESET ALL; COMMIT",
         "BEGIN; DELETE FROM prices; SELECT pulse.confirm_barrier('guess'); COMMIT",
+        "BEGIN; DELETE FROM prices; SET LOCAL pulse.confirmed = 'guess'; COMMIT",
+        "BEGIN; SET CONSTRAINTS ALL IMMEDIATE; SAVEPOINT s; DELETE FROM prices; ROLLBACK TO s; DELETE FROM prices; COMMIT",
+        "CREATE FUNCTION check_now() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN NULL; END';"
+            + " CREATE TABLE events (id int); CREATE TRIGGER early AFTER INSERT ON events EXECUTE FUNCTION check_now();"
+            + " DELETE FROM prices; INSERT INTO events VALUES (1)",
         "DO 'BEGIN DELETE FROM prices; COMMIT; END'",
         "DO 'BEGIN DELETE FROM prices;"
             + " BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN OTHERS THEN NULL; END; END'"

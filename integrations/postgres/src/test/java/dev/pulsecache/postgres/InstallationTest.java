@@ -14,6 +14,7 @@ import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.io.IOException;
 import java.io.InputStream;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,50 @@ final class InstallationTest extends TrackerTestBase {
     assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
         .hasMessageContaining(REFUSAL);
     assertFresh(createPriceQuery(1), "7", "UPDATE prices SET cents = 5", "5");
+  }
+
+  @Test
+  void cachesOnEarlierFunctionsOfVersion6AndReplacesThem() throws Exception {
+    installVersion(6);
+    PostgresSchema.trackTable(connection, "prices", List.of());
+    assertFresh(createPriceQuery(1), "100", "UPDATE prices SET cents = 7", "7");
+    String identitySql = "SELECT (source_id, binding) FROM pulse.installation, pulse.binding";
+    String identity = executeSql(connection, identitySql);
+    // This session has compiled the earlier functions.
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+    executeSql(writer, "UPDATE prices SET cents = 8");
+
+    try (Connection installer = server.openConnection()) {
+      PostgresSchema.installSchema(installer);
+    }
+
+    assertThat(executeSql(connection, identitySql)).isEqualTo(identity);
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("8");
+    executeSql(writer, "UPDATE prices SET cents = 9");
+    assertThat(readPrice(1)).isEqualTo("9");
+    assertStaysCached(createPriceQuery(1), "UPDATE prices SET cents = 1 WHERE id = 2");
+  }
+
+  /** Earlier releases read these settings, and send only the digest. */
+  @Test
+  void acceptsReceiptOfEarlierService() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN; DELETE FROM prices WHERE id = 1");
+    String changes =
+        executeSql(
+            connection, "SELECT pg_current_xact_id() || rtrim(current_setting('pulse.keys'))");
+    long clusterId =
+        Connections.queryLong(connection, "SELECT current_setting('pulse.cluster_id')");
+
+    Connections.queryText(
+        connection,
+        "SELECT pulse.confirm_barrier(?)",
+        clusterId + ":" + Changes.Transaction.parse(changes, 0).digest());
+    executeSql(connection, "COMMIT");
+
+    assertThat(executeSql(connection, "SELECT id FROM prices")).isEqualTo("2");
   }
 
   /** Version 0.3 parses everything after the sixth field as numbers, and hashes that text. */

@@ -8,6 +8,8 @@ import dev.pulsecache.postgres.jdbc.PostgresDriver.TransactionState;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Commands that change privileges or default settings, for which no event trigger fires. */
 public final class RoleChanges {
@@ -17,11 +19,24 @@ public final class RoleChanges {
    */
   public static final String CATALOG_WRITE_CONDITION =
       """
-      CASE WHEN pg_current_xact_id_if_assigned() IS NOT NULL AND (NOT current_setting('track_counts')::boolean OR EXISTS (
-          SELECT FROM unnest('{pg_authid, pg_auth_members, pg_db_role_setting, pg_shdepend, pg_class}'::regclass[]) AS id
-          WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0))
+      CASE WHEN pg_current_xact_id_if_assigned() IS NOT NULL AND (NOT current_setting('track_counts')::boolean OR %s > 0)
         THEN to_regproc('pulse.mark_catalog_changes') IS NOT NULL END
-      """;
+      """
+          .formatted(
+              Stream.of(
+                      "pg_authid",
+                      "pg_auth_members",
+                      "pg_db_role_setting",
+                      "pg_shdepend",
+                      "pg_class")
+                  .flatMap(
+                      catalog ->
+                          Stream.of("inserted", "updated", "deleted")
+                              .map(
+                                  action ->
+                                      "pg_stat_get_xact_tuples_%s('%s'::regclass)"
+                                          .formatted(action, catalog)))
+                  .collect(Collectors.joining(" + ")));
 
   private static final Pattern COMMAND =
       Pattern.compile(

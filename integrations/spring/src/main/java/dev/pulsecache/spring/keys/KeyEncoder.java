@@ -270,9 +270,8 @@ public final class KeyEncoder {
   /** Separates a collection's comparator or defaults from its elements. */
   private record HiddenState(List<@Nullable Object> values) {}
 
-  @SuppressWarnings("ReferenceEquality")
-  public // Class loaders are compared by identity.
-  static boolean isJdkClass(Class<?> type) {
+  @SuppressWarnings("ReferenceEquality") // Class loaders are compared by identity.
+  public static boolean isJdkClass(Class<?> type) {
     ClassLoader loader = type.getClassLoader();
     return loader == null || loader == ClassLoader.getPlatformClassLoader();
   }
