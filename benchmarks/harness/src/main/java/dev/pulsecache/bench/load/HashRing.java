@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +18,21 @@ final class HashRing {
   private static final int POINTS_PER_SERVER = 160;
 
   private final List<Address> servers;
+  private final Function<Address, String> naming;
   private final long[] points;
   private final List<Address> owners;
 
   HashRing(List<Address> servers) {
+    this(servers, server -> server.host() + "\0" + server.port());
+  }
+
+  /** A server's points follow from its result of {@code naming}, in place of its address. */
+  HashRing(List<Address> servers, Function<Address, String> naming) {
     this.servers = List.copyOf(servers);
+    this.naming = naming;
     Map<Long, Address> ring = new TreeMap<>();
     for (Address server : servers) {
-      byte[] name = (server.host() + "\0" + server.port()).getBytes(StandardCharsets.US_ASCII);
+      byte[] name = naming.apply(server).getBytes(StandardCharsets.US_ASCII);
       var input = ByteBuffer.allocate(name.length + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
       input.put(name);
       for (int count = 0; count < POINTS_PER_SERVER; count++) {
@@ -39,7 +47,7 @@ final class HashRing {
 
   /** Returns this ring if it has {@code newServers}, and otherwise builds one. */
   HashRing withServers(List<Address> newServers) {
-    return newServers.equals(servers) ? this : new HashRing(newServers);
+    return newServers.equals(servers) ? this : new HashRing(newServers, naming);
   }
 
   /** Returns the key's server, or the next one on the ring if that is {@code excluded}. */

@@ -38,11 +38,15 @@ final class HomeZonePolicy {
 
   private static final class Zone {
     final List<Address> readyGateways = new ArrayList<>();
-    HashRing ring = new HashRing(List.of());
+    HashRing ring;
     int gatewayCount;
     int requestCount;
     long lastReadyNs;
     @Nullable Long lastColdNs;
+
+    Zone(HashRing ring) {
+      this.ring = ring;
+    }
 
     double getReadyShare() {
       return (double) readyGateways.size() / Math.max(1, gatewayCount);
@@ -51,10 +55,12 @@ final class HomeZonePolicy {
 
   private static final class Gateway {
     final Zone zone;
+    final int index;
     int requestCount;
 
-    Gateway(Zone zone) {
+    Gateway(Zone zone, int index) {
       this.zone = zone;
+      this.index = index;
     }
   }
 
@@ -76,7 +82,7 @@ final class HomeZonePolicy {
     }
     for (GatewayStatus status : statuses) {
       Zone zone = zonesByName.computeIfAbsent(status.zone(), _ -> addZone());
-      gateways.computeIfAbsent(status.address(), _ -> new Gateway(zone));
+      gateways.computeIfAbsent(status.address(), _ -> new Gateway(zone, gateways.size()));
       zone.gatewayCount++;
       if (status.isReady()) {
         zone.readyGateways.add(status.address());
@@ -88,7 +94,9 @@ final class HomeZonePolicy {
   }
 
   private Zone addZone() {
-    zones.add(new Zone());
+    // As in HAProxy, a gateway's keys follow from its position in the list. So a placement can
+    // predict them before it has chosen the addresses.
+    zones.add(new Zone(new HashRing(List.of(), address -> "gateway-" + getGateway(address).index)));
     return zones.getLast();
   }
 

@@ -40,12 +40,6 @@ public final class Placement {
    */
   private static final double IDLE_LOAD_SHARE = 0.25;
 
-  /**
-   * Without zones, the share of its leader's further load for which a follower's host keeps
-   * capacity. With zones it keeps all of it, because a zone's loss moves many leaders at once.
-   */
-  private static final double FAILOVER_RESERVE_SHARE = 0.5;
-
   /** A link with less of either end's load does not attract that end. This bounds the time. */
   private static final double MIN_LINK_LOAD_SHARE = 0.01;
 
@@ -269,9 +263,9 @@ public final class Placement {
                 ? selectHostInTurn(hosts, shard, position, replicaCount)
                 : selectHostInZone(mayShareHost ? hosts : freeHosts, replica, id);
         freeHosts.remove(host);
+        // One follower takes over from a failed leader, so they share the reserve for it.
         replica.load +=
-            (replica.zone == null ? FAILOVER_RESERVE_SHARE : 1)
-                * (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load);
+            (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load) / (replicaCount - 1);
         getHost(host).addMember(replica);
         processes.add(
             new ReplicaConfig(
