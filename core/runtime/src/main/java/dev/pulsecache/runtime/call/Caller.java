@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.call;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
@@ -46,7 +47,7 @@ public final class Caller {
   final Auditor auditor;
   final ClockMonitor clockMonitor;
   private final ResponseBudget responseBudget =
-      new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
+      new ResponseBudget(HeapShare.HANDLER_VALUES.getBytes());
 
   final TransitMonitor transitMonitor = new TransitMonitor();
   final Set<Connection> connections = new LinkedHashSet<>();

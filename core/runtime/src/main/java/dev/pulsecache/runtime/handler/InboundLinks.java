@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.handler;
 
+import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
@@ -23,7 +24,7 @@ public final class InboundLinks {
   private final Dispatcher dispatcher;
   private final HandlerServices services;
   private final RetainedBodies heldBodies =
-      new RetainedBodies(Runtime.getRuntime().maxMemory() / 8, ResponsePacer.MIN_HELD_BYTES);
+      new RetainedBodies(HeapShare.LINK_RESPONSES.getBytes(), ResponsePacer.MIN_HELD_BYTES);
   private final Set<Link> openLinks = new LinkedHashSet<>();
   private final Function<CallKey, @Nullable Outcome> queryHandler;
   private boolean isGoingAway;
