@@ -1,5 +1,6 @@
 package dev.pulsecache.bench;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -25,7 +26,7 @@ class ZoneBenchTest {
       client: {timeout_ms: 10000}
       services:
         gateway: {instances: 1, entry: true}
-        data: {instances: 1}
+        data: {instances: 5} # The third zone has too few, so some of its calls cross zones.
       tables:
         counter: {service: data, key: [index]}
       endpoints:
@@ -68,14 +69,16 @@ class ZoneBenchTest {
 
     assertThat(exitStatus).isZero();
     BenchReport report = BenchReport.readJson(jsonFile);
-    assertThat(report.processCount()).isEqualTo(2 * 3 + 5);
+    assertThat(report.processCount()).isEqualTo(3 + 5 + 5);
     assertThat(report.faults())
         .allMatch(FaultOutcome::injected)
         .flatMap(FaultOutcome::targets)
         .containsExactly("a", "b", "c", "b", "a");
     assertThat(report.faults().get(2).cost().lostCheckoutSeconds()).isPositive();
     assertThat(report.scored().cpuCoresByZone()).containsOnlyKeys("a", "b", "c");
-    assertThat(report.scored().crossZoneByteShare()).isBetween(0.0, 0.5);
+    assertThat(report.scored().crossZoneByteShare()).isStrictlyBetween(0.0, 0.5);
+    assertThat(report.timeline().subList(0, 10))
+        .anyMatch(second -> requireNonNullElse(second.crossZoneByteShare(), 0.0) > 0);
     assertThat(directory.resolve("state/logs/data-1.log"))
         .content()
         .doesNotContain("is not cached");

@@ -90,10 +90,14 @@ final class AwaitedResults {
         grant != NONE;
         grant = grantor.grantsByResult.getNext(grant)) {
       grantor.grants.transitionTo(grant, GrantState.PROBED);
-      grantor.getLink(grant).monitor.watchGrant(grantor.grants.getId(grant));
-      grantor
-          .getLink(grant)
-          .send(new Frame.Probe(grantor.grants.getId(grant), status, body, revocation));
+      GrantorLink link = grantor.getLink(grant);
+      long grantId = grantor.grants.getId(grant);
+      if (link.isSilentAndLapsed()) {
+        link.enqueueInvalidation(grantId, revocation); // Unlike a probe, it times out at once (R7).
+      } else {
+        link.monitor.watchGrant(grantId);
+        link.send(new Frame.Probe(grantId, status, body, revocation));
+      }
     }
   }
 

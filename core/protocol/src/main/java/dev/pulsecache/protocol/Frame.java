@@ -243,6 +243,9 @@ public sealed interface Frame {
   /** Holder to grantor: the answer to its {@link Ping} (R21). */
   record HolderPong(boolean hasCallers) implements Frame {}
 
+  /** The availability zone of a service instance, on a leased link (R9, R21). */
+  record Zone(String name) implements Frame {}
+
   /** Grantor to holder: the grantor is draining. Migrate the entries, and close the link. */
   record GoAway() implements Frame {}
 

@@ -10,7 +10,9 @@ import static dev.pulsecache.protocol.ResultState.VALID;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +50,13 @@ final class Grantor implements ResponseTable.Owner {
   final RecordList grantsByResult;
   final AwaitedResults awaitedResults;
   final FillHistory fillHistory;
+  final HolderZones holderZones;
 
   /** Open links, and closed links that still have grants. */
   final Int2ObjectMap<GrantorLink> links = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** R21: the holders that had a lease at the last scan, which are compared with each other. */
+  final List<FailureDomain> holderDomains = new ArrayList<>();
 
   long revokedResultCount;
   long invalidatedGrantCount;
@@ -77,6 +83,7 @@ final class Grantor implements ResponseTable.Owner {
     this.grantsByResult =
         new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
     this.awaitedResults = new AwaitedResults(manager, this);
+    this.holderZones = new HolderZones(manager);
     this.fillHistory =
         new FillHistory(
             manager instanceof CacheManager ? manager.budget.limits.dependencyBytes() : 0);
@@ -382,7 +389,13 @@ final class Grantor implements ResponseTable.Owner {
     boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
     if (shouldScanLinks) {
       links.values().removeIf(this::removeIfUnused);
-      HolderMonitor.updateOutliers(links.values(), nowNs);
+      holderZones.tick(nowNs);
+      holderDomains.clear();
+      for (GrantorLink link : links.values()) {
+        if (link.isLeased()) {
+          holderDomains.add(link.monitor.domain);
+        }
+      }
       for (GrantorLink link : links.values()) {
         link.tick(nowNs);
         hasLapsedGrants |= link.grantCount > 0 && link.hasLapsed(nowNs);

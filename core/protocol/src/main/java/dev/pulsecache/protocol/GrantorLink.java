@@ -174,6 +174,7 @@ public final class GrantorLink extends ProtocolLink {
       }
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       case Frame.Witness announcement -> peerWitness = announcement;
+      case Frame.Zone zone -> monitor.setZone(zone.name());
       case Frame.FenceAck ack -> fences.handleAck(ack);
       case Frame.ExitQuery query when exits.witness != null ->
           exits.witness.handleQuery(this, query.processId());
@@ -205,6 +206,9 @@ public final class GrantorLink extends ProtocolLink {
     pendingRevocations.clear();
     pendingSuspensions.clear();
     pendingResumptions.clear();
+    if (isLeased) {
+      monitor.recordZoneDelay(manager.clock.getMonotonicNs());
+    }
     if (peerWitness != null && mayBeServed(manager.clock.getMonotonicNs())) {
       var _ = exits.sendQuery(peerWitness, this::handleExit);
     }
@@ -281,8 +285,12 @@ public final class GrantorLink extends ProtocolLink {
     }
   }
 
+  boolean isSilentAndLapsed() {
+    return isSilent && haveLimitsPassed(manager.grantor.lastTickNs);
+  }
+
   private void flushBatches() {
-    if (isSilent && haveLimitsPassed(manager.grantor.lastTickNs)) {
+    if (isSilentAndLapsed()) {
       manager.grantor.timedOutGrantCount += pendingInvalidations.size(); // R7, without a scan.
       manager.grantor.removeGrants(this, pendingInvalidations.toLongArray());
     }
@@ -372,6 +380,7 @@ public final class GrantorLink extends ProtocolLink {
       return;
     }
     announceWitness();
+    announceZone();
     // A lease covers only what was neither invalidated nor suspended before it.
     sendBatches();
     int heightMask = sentLimits.heightMask | 1;

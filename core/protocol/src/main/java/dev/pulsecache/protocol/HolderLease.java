@@ -1,5 +1,6 @@
 package dev.pulsecache.protocol;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,8 @@ final class HolderLease {
   /** The height-0 deadline of the last lease, which may still wait for the link's earlier tasks. */
   private long receivedDeadlineNs = Deadlines.EXPIRED;
 
+  private long receivedMinDeadlineNs = Deadlines.EXPIRED;
+  private boolean isInOtherZone;
   private long lastArrivalNs;
   private long lastLateNs;
   private long outageEndNs = Long.MIN_VALUE;
@@ -120,11 +123,20 @@ final class HolderLease {
     return false;
   }
 
+  /**
+   * R9: an instance of another zone is also late when any of its heights has lapsed. Its delay may
+   * be that of its whole zone, and must not stop the hits of this one.
+   */
+  void setGrantorZone(String zoneName) {
+    isInOtherZone = manager.isOtherZone(zoneName);
+  }
+
   /** Call it when {@code lease} arrives. A backlog at the holder does not make a link late. */
   void recordArrival(Frame.Lease lease, long nowNs) {
     if (!canJoin(nowNs)) {
       lastLateNs = nowNs;
     }
+    receivedMinDeadlineNs = Arrays.stream(lease.deadlinesNs()).min().orElseThrow();
     receivedDeadlineNs = Math.max(receivedDeadlineNs, lease.deadlinesNs()[0]);
     lastArrivalNs = nowNs;
   }
@@ -191,6 +203,14 @@ final class HolderLease {
   }
 
   /**
+   * R20: returns whether joining would hold back a lease limit that has passed. An instance that
+   * has resumed renews height 0 at once, and the others only when it has caught up.
+   */
+  boolean hasLapsedHeight(long nowNs) {
+    return receivedMinDeadlineNs <= nowNs;
+  }
+
+  /**
    * R20: returns whether a suspended link may enter R5's minimum again. It must have been on time
    * for a link timeout, unless it has been stable and will still be on time at its next renewal.
    */
@@ -219,7 +239,9 @@ final class HolderLease {
   }
 
   boolean isOnTime(long nowNs) {
-    return nowNs < graceEndNs || receivedDeadlineNs >= nowNs + durationNs - scaleTimeoutNs(1);
+    return nowNs < graceEndNs
+        || (receivedDeadlineNs >= nowNs + durationNs - scaleTimeoutNs(1)
+            && !(isInOtherZone && hasLapsedHeight(nowNs)));
   }
 
   /** Returns whether a renewal is overdue. False for a peer that never sent a lease. */

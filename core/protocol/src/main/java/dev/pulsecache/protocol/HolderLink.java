@@ -294,6 +294,7 @@ public final class HolderLink extends ProtocolLink {
       case Frame.ShardOutage outage ->
           tasks.runAfterEarlierTasks(() -> setGrantorOutageDistance(outage.distance()));
       case Frame.Witness announcement -> peerWitness = announcement;
+      case Frame.Zone zone -> lease.setGrantorZone(zone.name());
       case Frame.Fence fence -> {
         var ack = new Frame.FenceAck(fence.fenceId(), fence.height());
         runWhenChangesTakeEffect(fence.height(), () -> send(ack));
@@ -325,10 +326,13 @@ public final class HolderLink extends ProtocolLink {
     }
     lease.extend(renewal);
     announceWitness();
+    announceZone();
     confirmPeer();
     long nowNs = manager.clock.getMonotonicNs();
     if (lease.getState() == State.AWAITING_LEASE || lease.getState() == State.LATE) {
-      boolean isCurrent = hasSuspendedEntries ? lease.tryRejoin(nowNs) : lease.canJoin(nowNs);
+      boolean isCurrent =
+          !lease.hasLapsedHeight(nowNs)
+              && (hasSuspendedEntries ? lease.tryRejoin(nowNs) : lease.canJoin(nowNs));
       lease.transitionTo(isCurrent ? State.CURRENT : State.LATE);
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();

@@ -1,75 +1,41 @@
 package dev.pulsecache.protocol;
 
-import java.util.Collection;
-import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * R9, R21: measures the round trip to one holder, so that writes do not keep waiting for it.
+ * R9, R21: pings one holder for its {@link FailureDomain}, so that writes do not keep waiting for
+ * it.
  *
  * <p>A late acknowledgement may be the fault of any process above the holder, so it only causes a
  * ping, which the holder answers itself. A healthy link is pinged only for comparison, or when
  * another peer has failed.
  */
 final class HolderMonitor {
-  private static final long SLOW_ROUND_TRIP_NS = 100_000_000;
-  private static final long FAST_ROUND_TRIP_NS = SLOW_ROUND_TRIP_NS / 2;
-  private static final long PING_TIMEOUT_NS = 2 * SLOW_ROUND_TRIP_NS;
+  private static final long PING_TIMEOUT_NS = 2 * FailureDomain.SLOW_ROUND_TRIP_NS;
   private static final int MAX_RESULTS_PER_GRANT = 8;
   private static final long NO_GRANT = -1;
 
+  final FailureDomain domain;
+
   private final GrantorLink link;
 
-  /** A holder is an outlier or unreachable after this time. */
-  private final long verdictDelayNs;
+  /** Null until the holder has named its zone. */
+  private @Nullable FailureDomain zone;
 
   private long watchedGrantId = NO_GRANT;
   private long watchStartNs;
   private boolean isPingOutstanding;
   private long pingSentNs = Long.MIN_VALUE;
-  private long lastFastNs = Long.MIN_VALUE;
-  private boolean isSlow;
-  private long slowStartNs;
-  private long lastPongNs;
   private boolean hasCallers;
+  private boolean isInOtherZone;
   private boolean isOutlier;
 
   HolderMonitor(GrantorLink link) {
     this.link = link;
-    this.verdictDelayNs = 2 * link.manager.settings.linkTimeoutNs();
-  }
-
-  /**
-   * Marks the holders that have stayed slow, if they are a minority and another is fast. If most
-   * are slow, the cause is congestion or the grantor, and more misses would make it worse.
-   */
-  static void updateOutliers(Collection<GrantorLink> links, long nowNs) {
-    int slowCount = 0;
-    long lastFastNs = Long.MIN_VALUE;
-    for (GrantorLink link : links) {
-      slowCount += link.monitor.isSlow && link.isLeased() ? 1 : 0;
-      lastFastNs = Math.max(lastFastNs, link.monitor.lastFastNs);
-    }
-    if (slowCount == 0) {
-      return;
-    }
-    for (GrantorLink link : links) {
-      long delayNs = link.monitor.verdictDelayNs;
-      boolean wasOutlier = link.monitor.isOutlier;
-      link.monitor.isOutlier =
-          slowCount <= Math.max(1, (links.size() - 1) / 2)
-              && nowNs < lastFastNs + delayNs
-              && link.monitor.lastPongNs - link.monitor.slowStartNs >= delayNs
-              && link.monitor.isSlow
-              && !link.monitor.hasCallers;
-      if (link.monitor.isOutlier && !wasOutlier && link.grantCount > 0) {
-        link.manager.grantor.invalidateGrants(link);
-      }
-    }
-    links.stream()
-        .map(link -> link.monitor)
-        .filter(monitor -> !monitor.isSlow && monitor.canPing(nowNs))
-        .min(Comparator.comparingLong(monitor -> monitor.pingSentNs))
-        .ifPresent(monitor -> monitor.sendPing(nowNs));
+    this.domain =
+        new FailureDomain(
+            FailureDomain.Kind.HOLDER, () -> pingIfDue(link.manager.clock.getMonotonicNs()));
+    domain.setSiblings(link.manager.grantor.holderDomains);
   }
 
   /**
@@ -87,9 +53,37 @@ final class HolderMonitor {
     return isOutlier;
   }
 
-  /** Returns whether frames do not seem to reach the holder, although its own may still arrive. */
+  /**
+   * Returns whether frames do not seem to reach the holder, although its own may still arrive, or
+   * its whole zone is slow.
+   */
   boolean isUnreachable(long nowNs) {
-    return isPingOutstanding && nowNs - pingSentNs > verdictDelayNs;
+    return isZoneImpaired()
+        || (isPingOutstanding && nowNs - pingSentNs > 2 * link.manager.settings.linkTimeoutNs());
+  }
+
+  private boolean isZoneImpaired() {
+    return zone != null && zone.isImpaired();
+  }
+
+  void setZone(String zoneName) {
+    zone = link.manager.grantor.holderZones.getDomain(zoneName);
+    isInOtherZone = link.manager.isOtherZone(zoneName);
+  }
+
+  /** Returns whether a ping to this holder could clear the suspicion of {@code holderZone}. */
+  boolean canRepresent(FailureDomain holderZone, long nowNs) {
+    return holderZone.equals(zone)
+        && !link.isClosed
+        && !isPingOutstanding
+        && !domain.isSuspect(nowNs);
+  }
+
+  /** Records an overdue ping or a lost link. A failed zone keeps a second from being impaired. */
+  void recordZoneDelay(long nowNs) {
+    if (zone != null) {
+      zone.recordDelay(link, nowNs, nowNs);
+    }
   }
 
   /** R9: returns whether the holder gets no renewal until it has answered. */
@@ -113,50 +107,60 @@ final class HolderMonitor {
 
   /** A link without a lease is not pinged, so its last answer would count indefinitely. */
   void clearSlowness() {
-    isSlow = false;
+    domain.clearSuspicion();
     isOutlier = false;
   }
 
   void handlePong(Frame.HolderPong pong, long nowNs) {
     isPingOutstanding = false;
-    if (nowNs - pingSentNs < FAST_ROUND_TRIP_NS) {
-      lastFastNs = nowNs;
-    }
-    if (!isSlow || nowNs - pingSentNs > verdictDelayNs / 2) {
-      slowStartNs = nowNs; // One long pause does not show that the holder stays slow.
-    }
-    lastPongNs = nowNs;
-    isSlow = nowNs - pingSentNs >= SLOW_ROUND_TRIP_NS;
     hasCallers = pong.hasCallers();
-    isOutlier &= isSlow;
+    domain.recordRoundTrip(link, nowNs - pingSentNs, nowNs);
+    isOutlier &= domain.isImpaired();
+    if (zone != null) {
+      zone.recordRoundTrip(link, nowNs - pingSentNs, nowNs);
+    }
   }
 
   void tick(long nowNs) {
     if (link.manager.grantor.grants.find(watchedGrantId, link.id) == RecordTable.NONE) {
       watchedGrantId = NO_GRANT;
     }
-    boolean isAckLate = watchedGrantId != NO_GRANT && nowNs - watchStartNs >= SLOW_ROUND_TRIP_NS;
-    if (isAckLate || isSlow) {
+    if (link.isLeased()) {
+      updateOutlier(nowNs);
+    }
+    boolean isAckLate =
+        watchedGrantId != NO_GRANT && nowNs - watchStartNs >= FailureDomain.SLOW_ROUND_TRIP_NS;
+    if (isAckLate || domain.isSuspect(nowNs) || isZoneImpaired()) {
       pingIfDue(nowNs);
     }
     if (link.isLeased() && isPingOverdue(nowNs)) {
       link.manager.grantor.checkHolders(nowNs);
+      recordZoneDelay(nowNs);
+    }
+  }
+
+  /** A holder in another zone than this instance has instances of its own zone to call. */
+  private boolean needsGrants() {
+    return hasCallers && !isInOtherZone;
+  }
+
+  private void updateOutlier(long nowNs) {
+    boolean wasOutlier = isOutlier;
+    isOutlier = (domain.tryImpair(nowNs) || domain.isImpaired()) && !needsGrants();
+    if (isOutlier && !wasOutlier && link.grantCount > 0) {
+      link.manager.grantor.invalidateGrants(link);
     }
   }
 
   void pingIfDue(long nowNs) {
-    if (canPing(nowNs)) {
+    if ((link.isLeased() || (isZoneImpaired() && !link.isClosed))
+        && !isPingOutstanding
+        && nowNs >= pingSentNs + link.manager.settings.leaseIntervalNs()) {
       sendPing(nowNs);
     }
   }
 
-  private boolean canPing(long nowNs) {
-    return link.isLeased()
-        && !isPingOutstanding
-        && nowNs >= pingSentNs + link.manager.settings.leaseIntervalNs();
-  }
-
-  private void sendPing(long nowNs) {
+  void sendPing(long nowNs) {
     isPingOutstanding = true;
     pingSentNs = nowNs;
     link.send(new Frame.Ping());

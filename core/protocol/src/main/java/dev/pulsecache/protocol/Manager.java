@@ -40,6 +40,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
 
   @Nullable BiConsumer<Enum<?>, Enum<?>> transitionListener;
 
+  Supplier<@Nullable String> zoneSource = () -> null;
   long idleTimeoutNs;
   long retentionNs;
   long unchangedResultCount;
@@ -76,6 +77,17 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
 
   public final ExitTracker getExitTracker() {
     return exitTracker;
+  }
+
+  /** Sets what returns this process's availability zone, or null while it is unknown (R21). */
+  public final void setZoneSource(Supplier<@Nullable String> source) {
+    zoneSource = source;
+  }
+
+  /** Returns false at an origin, which has no zone and serves all zones alike. */
+  final boolean isOtherZone(String zoneName) {
+    String ownZoneName = zoneSource.get();
+    return ownZoneName != null && !ownZoneName.equals(zoneName);
   }
 
   /** Replaces {@link LeaseSettings#getRetentionNs}. Simulations lower it. */

@@ -22,6 +22,7 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   private final String peerName;
   private long lastReceivedNs;
   private boolean isWitnessAnnounced;
+  private boolean isZoneAnnounced;
 
   ProtocolLink(Manager manager, FrameSink sink, String peerName) {
     this.id = manager.allocateLinkId();
@@ -75,6 +76,14 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
     if (announcement != null && supportsVersion(ClusterVersion.V2)) {
       isWitnessAnnounced = true;
       send(announcement);
+    }
+  }
+
+  final void announceZone() {
+    String zoneName = isZoneAnnounced ? null : manager.zoneSource.get();
+    if (zoneName != null && supportsVersion(ClusterVersion.V2)) {
+      isZoneAnnounced = true;
+      send(new Frame.Zone(zoneName));
     }
   }
 

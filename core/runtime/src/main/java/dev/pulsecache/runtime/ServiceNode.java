@@ -133,6 +133,9 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
     manager.setFailureListener(this::handleManagerFailure);
+    manager.setZoneSource(
+        () ->
+            membership.getZone() != null ? membership.getZone() : membership.findDiscoveredZone());
     membership.trackOwnService();
   }
 

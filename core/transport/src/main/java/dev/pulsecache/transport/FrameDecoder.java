@@ -87,6 +87,7 @@ final class FrameDecoder {
       case FrameHeader.PING -> new Frame.Ping();
       case FrameHeader.PONG -> new Frame.Pong();
       case FrameHeader.HOLDER_PONG -> new Frame.HolderPong(input.readBoolean());
+      case FrameHeader.ZONE -> new Frame.Zone(readString(input));
       case FrameHeader.SHARD_OUTAGE ->
           new Frame.ShardOutage(readBoundedVarint(input, "distance", Frame.ShardOutage.NONE));
       case FrameHeader.WITNESS ->

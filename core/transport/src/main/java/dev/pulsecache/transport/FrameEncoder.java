@@ -79,6 +79,11 @@ final class FrameEncoder {
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
       case Frame.HolderPong(boolean hasCallers) ->
           output.writeInt(FrameHeader.encode(FrameHeader.HOLDER_PONG, 1)).writeBoolean(hasCallers);
+      case Frame.Zone(String name) -> {
+        int headerIndex = startFrame(output);
+        writeString(output, name);
+        finishFrame(output, headerIndex, FrameHeader.ZONE);
+      }
       case Frame.ShardOutage(int distance) ->
           output.writeInt(FrameHeader.encode(FrameHeader.SHARD_OUTAGE, 1)).writeByte(distance);
       case Frame.Witness witness -> writeWitness(output, witness);

@@ -37,6 +37,7 @@ final class FrameHeader {
   static final int SUSPENSION_DONE = 43;
   static final int FENCE = 44;
   static final int FENCE_ACK = 45;
+  static final int ZONE = 50;
 
   private FrameHeader() {}
 

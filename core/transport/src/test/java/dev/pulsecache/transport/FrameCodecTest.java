@@ -74,6 +74,7 @@ class FrameCodecTest {
           new Frame.SuspensionDone(-5, -8),
           new Frame.Fence(3, 16),
           new Frame.FenceAck(3, 16),
+          new Frame.Zone("zone-1"),
           new Frame.ShardOutage(Frame.ShardOutage.NONE),
           new Frame.Congestion(7, -3),
           new Frame.Cancel(7),

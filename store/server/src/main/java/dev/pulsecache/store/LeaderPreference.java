@@ -6,18 +6,26 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Decides when a leader hands over to its shard's first listed replica, so that the cluster file
- * can spread leaders over machines. A handover delays writes while every grant is reclaimed, so it
- * needs a stable target on another host or in another zone and a nearly empty cache, and is
- * rate-limited. A warm leader also waits until the target has run its {@link LeaderWarmUp}.
+ * can spread leaders over machines and zones. A handover delays writes while every grant is
+ * reclaimed, so it needs a stable target on another host or in another zone, and is rate-limited. A
+ * warm leader also waits until the target has run its {@link LeaderWarmUp}. A leader whose cache is
+ * in use waits until the last fault is well over.
  */
 final class LeaderPreference {
   private static final int MAX_GRANT_COUNT = 1000;
   private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_INTERVAL_NS = TimeUnit.MINUTES.toNanos(2);
   private static final long WARM_UP_NS = TimeUnit.SECONDS.toNanos(45);
+
+  /** With a cache in use, every replica must be ready this long. A zone has warmed up by then. */
+  private static final long LOADED_WAIT_NS = TimeUnit.MINUTES.toNanos(2);
+
+  /** With a cache in use, the target must also have been able to lead for this long. */
+  private static final long LOADED_STABLE_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** A replica that was missing for less is still warm. */
   private static final long MIN_RESTART_NS = TimeUnit.SECONDS.toNanos(2);
@@ -29,7 +37,9 @@ final class LeaderPreference {
   private ShardConfig shard;
   private long firstReadyNs = Long.MAX_VALUE;
   private long lastPreferredReadyNs = Long.MIN_VALUE;
+  private long lastAllReadyNs = Long.MIN_VALUE;
   private long nextHandoverNs;
+  private long nextLoadedHandoverNs = Long.MIN_VALUE;
 
   LeaderPreference(ShardConfig shard, ReplicaConfig local, long nowNs) {
     this.shard = shard;
@@ -65,28 +75,51 @@ final class LeaderPreference {
             Math.floorMod(HashCommon.murmurHash3(shard.index()), candidateIds.size()));
   }
 
-  /** Call it on every tick. {@code readyFollowerIds} is empty on a follower. */
-  boolean pollHandover(List<String> readyFollowerIds, long grantCount, long nowNs) {
+  /**
+   * Call it on every tick.
+   *
+   * @param readyFollowerIds empty on a follower
+   * @param canLeadNow false postpones a handover to that replica, and restarts no wait
+   */
+  boolean pollHandover(
+      List<String> readyFollowerIds, Predicate<String> canLeadNow, long grantCount, long nowNs) {
     ReplicaConfig preferred = shard.replicas().getFirst();
     boolean isOnAnotherHost =
         !preferred.linkAddress().host().equals(local.linkAddress().host())
             || !Objects.equals(preferred.zone(), local.zone());
-    if (!isOnAnotherHost || grantCount > MAX_GRANT_COUNT) {
+    if (!isOnAnotherHost) {
       nextHandoverNs = Math.max(nextHandoverNs, nowNs + STABLE_NS);
     }
-    if (readyFollowerIds.contains(preferred.id())) {
+    boolean isPreferredReady = readyFollowerIds.contains(preferred.id());
+    if (isPreferredReady) {
       lastPreferredReadyNs = nowNs;
-    } else {
-      long waitNs =
-          nowNs - WARM_UP_NS < firstReadyNs || nowNs - MIN_RESTART_NS < lastPreferredReadyNs
-              ? STABLE_NS
-              : WARM_UP_NS + TimeUnit.SECONDS.toNanos(shard.index() % HANDOVER_GROUP_COUNT);
+    } else if (nowNs - MIN_RESTART_NS >= lastPreferredReadyNs) {
+      long waitNs = nowNs - WARM_UP_NS < firstReadyNs ? STABLE_NS : WARM_UP_NS + getOffsetNs();
       nextHandoverNs = Math.max(nextHandoverNs, nowNs + waitNs);
     }
-    if (nowNs < nextHandoverNs) {
+    boolean isPossible = isPreferredReady && canLeadNow.test(preferred.id());
+    updateLoadedWait(readyFollowerIds.size() >= shard.replicas().size() - 1, isPossible, nowNs);
+    if (!isPossible
+        || nowNs < nextHandoverNs
+        || (grantCount > MAX_GRANT_COUNT && nowNs < nextLoadedHandoverNs)) {
       return false;
     }
     nextHandoverNs = nowNs + MIN_INTERVAL_NS;
     return true;
+  }
+
+  private void updateLoadedWait(boolean areAllReady, boolean isPossible, long nowNs) {
+    if (areAllReady && lastAllReadyNs <= nowNs - MIN_RESTART_NS) {
+      nextLoadedHandoverNs = nowNs + LOADED_WAIT_NS + getOffsetNs();
+    } else if (!areAllReady || !isPossible) {
+      nextLoadedHandoverNs = Math.max(nextLoadedHandoverNs, nowNs + LOADED_STABLE_NS);
+    }
+    if (areAllReady) {
+      lastAllReadyNs = nowNs;
+    }
+  }
+
+  private long getOffsetNs() {
+    return TimeUnit.SECONDS.toNanos(shard.index() % HANDOVER_GROUP_COUNT);
   }
 }

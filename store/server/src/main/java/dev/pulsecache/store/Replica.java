@@ -275,11 +275,14 @@ final class Replica implements StateMachine {
       preference.recordReady(nowNs);
     }
     List<String> reachableIds = peers.selectReachableIds(log.getReadyFollowerIds());
-    List<String> successorIds =
-        log.hasRecentLeaderTimeout() || reachableIds.isEmpty()
-            ? List.of()
-            : reachableIds.stream().filter(not(log::isPeerDelayed)).toList();
-    boolean isHandoverDue = preference.pollHandover(successorIds, grantCount, nowNs);
+    boolean isHandoverDue =
+        preference.pollHandover(
+            reachableIds,
+            log.hasRecentLeaderTimeout() || queueDelay.isCongested()
+                ? _ -> false
+                : not(log::isPeerDelayed),
+            grantCount,
+            nowNs);
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
       if (isLeadershipDeclined && !reachableIds.isEmpty()) {

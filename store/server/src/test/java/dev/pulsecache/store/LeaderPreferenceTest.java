@@ -23,13 +23,46 @@ final class LeaderPreferenceTest {
   }
 
   @Test
-  void keepsLeadershipWhileTheCacheIsInUse() {
-    assertThat(listHandoverSeconds("host-b", 1001)).isEmpty();
+  void leaderWhoseCacheIsInUseWaitsForTwoMinutes() {
+    assertThat(listHandoverSeconds("host-b", 1001)).startsWith(130);
+  }
+
+  @Test
+  void leaderWhoseCacheIsInUseStaysWhileAnotherReplicaIsDown() {
+    ReplicaConfig local = createReplica("local", "host-b");
+    var shard =
+        new ShardConfig(
+            0, List.of(createReplica("first", "host-a"), local, createReplica("down", "host-c")));
+    var preference = new LeaderPreference(shard, local, 0);
+    preference.recordReady(0);
+    assertThat(IntStream.range(0, 300))
+        .noneMatch(
+            second ->
+                preference.pollHandover(
+                    List.of("first"), _ -> true, 1001, TimeUnit.SECONDS.toNanos(second)));
   }
 
   @Test
   void warmLeaderWaitsForTheWarmUpOfAReplicaThatReturns() {
     assertThat(listHandoverSeconds("host-b", 0, 100)).startsWith(144);
+  }
+
+  @Test
+  void latePingsOnlyPostponeTheHandover() {
+    ReplicaConfig local = createReplica("local", "host-b");
+    var shard = new ShardConfig(0, List.of(createReplica("first", "host-a"), local));
+    var preference = new LeaderPreference(shard, local, 0);
+    preference.recordReady(0);
+    assertThat(
+            IntStream.range(0, 100)
+                .filter(
+                    second ->
+                        preference.pollHandover(
+                            second % 3 == 2 ? List.of() : List.of("first"),
+                            _ -> second % 3 == 1,
+                            0,
+                            TimeUnit.SECONDS.toNanos(second))))
+        .containsExactly(7);
   }
 
   private static int[] listHandoverSeconds(String localHost, long grantCount) {
@@ -47,6 +80,7 @@ final class LeaderPreferenceTest {
             second ->
                 preference.pollHandover(
                     second < readySecond ? List.of() : List.of("first"),
+                    _ -> true,
                     grantCount,
                     TimeUnit.SECONDS.toNanos(second)))
         .toArray();

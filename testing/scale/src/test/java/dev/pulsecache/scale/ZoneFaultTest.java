@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -14,7 +15,6 @@ class ZoneFaultTest {
   private static final String OVERLAY =
       """
       name: zone-fault
-      duration_s: 32
       streams:
         - name: shoppers
           arrival: poisson
@@ -37,6 +37,7 @@ class ZoneFaultTest {
       assertThat(countReadyGateways(timeline, second)).isEqualTo(2);
     }
     assertThat(timeline.at("/23/read_p99_ms").asDouble()).isLessThan(150);
+    assertThat(timeline.at("/23/write_p99_ms").asDouble()).isLessThan(150);
     assertThat(countReadyGateways(timeline, 25)).isEqualTo(2);
     assertThat(getMeter(timeline, 26, "pulse.warm.up.reads")).isPositive();
     assertThat(countReadyGateways(timeline, 31)).isEqualTo(3);
@@ -56,9 +57,27 @@ class ZoneFaultTest {
     }
   }
 
+  @Test
+  void entriesReturnToTheZoneAfterItsOnlyInstanceHasRestarted() throws IOException {
+    JsonNode timeline =
+        simulateFaults(
+            "{at_s: 5, duration_s: 3, action: crash, target: {type: instance, service: pages, index: 1}}",
+            48);
+    assertThat(IntStream.range(20, 48))
+        .anyMatch(second -> getMeter(timeline, second, "pulse.migrated.entries") > 0);
+    assertThat(getMeter(timeline, 47, "pulse.upstream.links"))
+        .isLessThan(getMeter(timeline, 20, "pulse.upstream.links"));
+  }
+
   private JsonNode simulateFaults(String faults) throws IOException {
+    return simulateFaults(faults, 32);
+  }
+
+  private JsonNode simulateFaults(String faults, int durationS) throws IOException {
     Path overlay =
-        Files.writeString(directory.resolve("overlay.yaml"), OVERLAY + "faults: [" + faults + "]");
+        Files.writeString(
+            directory.resolve("overlay.yaml"),
+            OVERLAY + "duration_s: %d%nfaults: [%s]".formatted(durationS, faults));
     return ScaleCommandTest.runCommand(
             directory,
             Files.readString(Path.of("src/test/resources/catalog.yaml")),
@@ -69,6 +88,8 @@ class ZoneFaultTest {
             "--meter=pulse.gateway.cut.off",
             "--meter=pulse.gateway.warming.up",
             "--meter=pulse.warm.up.reads",
+            "--meter=pulse.upstream.links",
+            "--meter=pulse.migrated.entries",
             "--idle=1",
             "--threads=1")
         .get("timeline");

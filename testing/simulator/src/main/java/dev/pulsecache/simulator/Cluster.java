@@ -11,6 +11,7 @@ import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.ServiceCall;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The service instances and store shards of one simulation, and the environment they share. */
 final class Cluster {
@@ -76,6 +77,11 @@ final class Cluster {
             random.nextLong(-MAX_CLOCK_ORIGIN_NS, MAX_CLOCK_ORIGIN_NS),
             random.nextBoolean() ? 1 : 1 - profile.maxClockDrift());
     return new SimulatedProcess(role + "/" + processCount++, scheduler, random, clock);
+  }
+
+  /** Returns the zone of the latest process. Graphs with an even service count have no zones. */
+  @Nullable String selectZone() {
+    return graph.getServiceCount() % 2 == 0 ? null : "zone-" + processCount % 3;
   }
 
   /** Replaces {@code instance}, which has been killed, with a new process. */

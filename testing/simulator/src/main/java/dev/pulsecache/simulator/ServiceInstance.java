@@ -48,6 +48,8 @@ final class ServiceInstance implements Server {
     this.outgoingReads = new CheckedCoalescer(cluster, process, this::sendRead);
     this.incomingReads = new CheckedCoalescer(cluster, process, this::executeRead);
     cluster.witnesses.addInstance(this);
+    String zoneName = cluster.selectZone();
+    manager.setZoneSource(() -> zoneName);
     manager.setGuardThreshold(cluster.profile.guardThreshold());
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(

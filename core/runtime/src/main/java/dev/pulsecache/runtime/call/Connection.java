@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.call;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.protocol.FailureDomain;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
@@ -11,7 +12,6 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
-import dev.pulsecache.runtime.health.FailureDomain;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,6 +40,7 @@ final class Connection implements LinkListener {
   private static final long PATH_CHECK_DELAY_NS = 3_000_000_000L;
   static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
+  private static final long FALLBACK_TIMEOUT_NS = 10_000_000_000L;
   private static final long LEADER_CHECK_INTERVAL_NS = 400_000_000;
   private static final long TRANSIT_SAMPLE_INTERVAL_NS = 1_000_000_000;
 
@@ -84,6 +85,9 @@ final class Connection implements LinkListener {
 
   private final PingTracker ping = new PingTracker();
   private State state = State.SERVING;
+
+  /** Whether the entries migrate to the caller's zone, although the peer is healthy. */
+  private boolean isLeavingFallback;
 
   /** Whether an overdue answer to the outstanding ping starts a search for the store's leader. */
   private boolean isCheckingLeader;
@@ -134,7 +138,22 @@ final class Connection implements LinkListener {
     return !isActive;
   }
 
+  /**
+   * Entries from another zone would be hit indefinitely, and that zone's next failure would then
+   * suspend their dependents. So they migrate once the link is no longer needed for calls.
+   */
+  private void leaveFallbackIfIdle(long nowNs) {
+    if (!isActive
+        && nowNs - lastRequestNs >= FALLBACK_TIMEOUT_NS
+        && !protocolLink.isUnused()
+        && peer.isReplaceable()) {
+      isLeavingFallback = true;
+      beginMigration();
+    }
+  }
+
   void closeIfIdle(long nowNs) {
+    leaveFallbackIfIdle(nowNs);
     if (!isActive && nowNs - lastRequestNs >= IDLE_TIMEOUT_NS) {
       protocolLink.closeIfUnused();
       if (!link.isOpen()) {
@@ -365,7 +384,9 @@ final class Connection implements LinkListener {
   }
 
   private void closeIfDrained() {
-    if (isGoingAway() && !protocolLink.acceptsEntries()) {
+    if (isLeavingFallback && !protocolLink.acceptsEntries()) {
+      peer.releaseConnection(this);
+    } else if (isGoingAway() && !protocolLink.acceptsEntries()) {
       peer.detachConnection(this);
     }
     if (isGoingAway() && requestsById.isEmpty() && !mayHoldGrants()) {

@@ -56,6 +56,10 @@ public final class KeyShare {
     this.updatedNs = clock.getMonotonicNs();
   }
 
+  public boolean isWarmingUp() {
+    return isWarmingUp;
+  }
+
   public void beginWarmUp() {
     beginWarmUp(clock.getMonotonicNs());
   }
@@ -129,6 +133,10 @@ public final class KeyShare {
   /** Returns whether the instance should take a call with this routing hash. */
   public boolean containsKey(long routingHash) {
     return share >= 1 || getRank(routingHash) < getShare(clock.getMonotonicNs());
+  }
+
+  public boolean containsAllKeys() {
+    return getShare(clock.getMonotonicNs()) >= 1;
   }
 
   /** Returns the least share that contains a key. */

@@ -2,10 +2,10 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.FailureDomain;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.runtime.health.FailureDomain;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -41,6 +41,9 @@ public final class Peer {
 
   /** The instances of the peer's service. A store replica has none, and is never ejected. */
   private List<Peer> servicePeers = List.of();
+
+  /** The instances of the caller's zone, if this one is called only while those are unusable. */
+  private List<Peer> preferredPeers = List.of();
 
   /** Whether the last link was lost, and no later one has carried a response. */
   private boolean isDown;
@@ -94,6 +97,21 @@ public final class Peer {
     }
   }
 
+  public void setPreferredPeers(List<Peer> peers) {
+    preferredPeers = peers;
+  }
+
+  /** Returns whether the caller's own zone could hold the entries that this peer has granted. */
+  boolean isReplaceable() {
+    return preferredPeers.stream()
+        .anyMatch(
+            peer ->
+                !peer.isDown
+                    && !peer.isImpaired()
+                    && (peer.connection == null || peer.connection.isHealthy())
+                    && peer.keyShare.containsAllKeys());
+  }
+
   private ZoneHealth.@Nullable Zone findZoneHealth() {
     if (zoneHealth == null && zone != null) {
       zoneHealth = caller.getZoneHealth().getZone(zone);
@@ -133,6 +151,7 @@ public final class Peer {
   void recordZoneDelay(long nowNs) {
     ZoneHealth.Zone health = findZoneHealth();
     if (health != null) {
+      health.lastDelayedPeer = this;
       health.domain.recordDelay(this, nowNs, nowNs);
     }
   }

@@ -1,6 +1,6 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.runtime.health.FailureDomain;
+import dev.pulsecache.protocol.FailureDomain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,9 @@ public final class ZoneHealth {
   private static final int PROBED_PEER_COUNT = 3;
 
   private static final long PROBE_INTERVAL_NS = 50_000_000;
+
+  /** A mark that outlasts the fault would keep the next failed zone from being marked. */
+  private static final long IDLE_PROBE_INTERVAL_NS = 2_000_000_000;
 
   private final Set<Connection> connections;
   private final Map<String, Zone> zonesByName = new ConcurrentSkipListMap<>();
@@ -68,6 +72,10 @@ public final class ZoneHealth {
     private final String name;
     private volatile boolean isReportedImpaired;
     private long nextProbeNs = Long.MIN_VALUE;
+    private long nextIdleProbeNs = Long.MIN_VALUE;
+
+    /** The peer of the last delay, which is probed if no call asks for the zone. */
+    @Nullable Peer lastDelayedPeer;
 
     private Zone(String name) {
       this.name = name;
@@ -95,6 +103,10 @@ public final class ZoneHealth {
       if (domain.tryImpair(nowNs)) {
         // The answers tell a slow peer, whose entries must migrate, from a silent one.
         streamIdleConnections().toList().forEach(Connection::sendPing);
+      }
+      if (domain.isImpaired() && lastDelayedPeer != null && nowNs >= nextIdleProbeNs) {
+        nextIdleProbeNs = nowNs + IDLE_PROBE_INTERVAL_NS;
+        lastDelayedPeer.measureRoundTrip();
       }
       if (domain.isImpaired() != isReportedImpaired) {
         isReportedImpaired = domain.isImpaired();

@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.health;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.FailureDomain;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -32,6 +33,9 @@ public final class GatewayReadiness {
 
   /** The comparison must fail so often in a row, which outlasts a witness's outdated status. */
   private static final int CONFIRMATION_COUNT = 4;
+
+  /** The others are slow for some seconds after they have taken over a failed zone's clients. */
+  private static final long COMMON_OUTAGE_CONFIRMATION_NS = 5_000_000_000L;
 
   /** Long enough for a new JVM on busy cores to open its first links. */
   private static final long JOIN_TIMEOUT_NS = 5_000_000_000L;
@@ -64,6 +68,7 @@ public final class GatewayReadiness {
   private StoreReach reach = StoreReach.MODERATE;
   private boolean wasQueried;
   private int failedComparisonCount;
+  private long lastFailedComparisonNs;
 
   /** Whether the instance was ready before it was cut off, so that it may still be warm. */
   private boolean wasReadyBeforeCutOff;
@@ -172,8 +177,11 @@ public final class GatewayReadiness {
 
   private void advanceState(long nowNs) {
     failedComparisonCount = isWorseThanWitnesses() ? failedComparisonCount + 1 : 0;
+    if (failedComparisonCount > 0) {
+      lastFailedComparisonNs = nowNs;
+    }
     if (state == State.CUT_OFF) {
-      if (failedComparisonCount == 0) {
+      if (!reach.isDegraded() || nowNs - lastFailedComparisonNs >= COMMON_OUTAGE_CONFIRMATION_NS) {
         finishCutOff(nowNs);
       }
     } else if (failedComparisonCount >= CONFIRMATION_COUNT) {

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.health;
 
+import dev.pulsecache.protocol.FailureDomain;
+
 /** How a gateway reaches a majority of the shards. */
 enum StoreReach {
   FAST,

@@ -50,6 +50,11 @@ final class InstanceSelector {
     return index;
   }
 
+  /** Like {@link #findInstance}, but only in the zone of the instance {@code index}. */
+  int findNeighbor(int index, long routingHash, IntPredicate isUsable) {
+    return findInZone(rings.zoneIndexes[index], routingHash, isUsable);
+  }
+
   private int findInZone(int zoneIndex, long routingHash, IntPredicate isUsable) {
     int[] instanceIndexes = rings.zones.get(zoneIndex).instanceIndexes();
     int ringIndex =

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * zone} if it can, or spills to the second best if that instance is much busier or sheds the call.
  * An instance that is warming up or slow, or that owns a hot range, leaves some of its calls to the
  * second best. One that is cut off from a dependency leaves all for which others have capacity.
+ *
+ * <p>Load alone moves no call to another zone, whose cache would have to compute everything beneath
+ * it again. The load balancer evens out the zones.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -96,6 +100,7 @@ final class ServiceRouter implements Router {
         || !newLocation.equals(location)) {
       var rings =
           new ZoneRings(peers.stream().map(Peer::toString).toList(), listZones(peers), newLocation);
+      markFallbacks(newMembers, rings);
       unsavedReadSelector.setRings(rings, newSubsetSize);
       savedReadSelector.setRings(rings, Math.min(newSubsetSize, MAX_SAVED_READ_SUBSET_SIZE));
       writeSelector.setRings(rings, Math.min(newSubsetSize, MAX_WRITE_SUBSET_SIZE));
@@ -104,6 +109,19 @@ final class ServiceRouter implements Router {
     location = newLocation;
     members = newMembers;
     Peer.groupInstances(newMembers);
+  }
+
+  /** Tells the instances of other zones when the caller's own zone can take their calls again. */
+  private static void markFallbacks(List<Peer> peers, ZoneRings rings) {
+    List<Peer> localPeers =
+        IntStream.range(0, peers.size())
+            .filter(rings::isInCallerZone)
+            .mapToObj(peers::get)
+            .toList();
+    for (int index = 0; index < peers.size(); index++) {
+      boolean isFallback = rings.isAlwaysLocal() && !rings.isInCallerZone(index);
+      peers.get(index).setPreferredPeers(isFallback ? localPeers : List.of());
+    }
   }
 
   /** Returns null until the first lookup has finished. */
@@ -222,10 +240,20 @@ final class ServiceRouter implements Router {
                 routingHash, other -> !selector.isAboveBound(other) && hasNoFailure(other));
         cutOffOwner = isWrite || next == KeyRing.NO_INSTANCE ? null : peer;
       } else if (!peer.getKeyShare().containsKey(routingHash) || selector.isAboveBound(index)) {
-        next = selector.findInstance(routingHash, this::hasSpareCapacity);
+        next =
+            peer.getKeyShare().isWarmingUp() && !peer.getKeyShare().containsKey(routingHash)
+                ? selector.findInstance(routingHash, this::hasSpareCapacity)
+                : selector.findNeighbor(index, routingHash, this::hasSpareCapacity);
         skippedOwner = next == KeyRing.NO_INSTANCE ? null : peer;
       } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
-        int secondIndex = findBestInstance(peer, true);
+        int secondIndex =
+            selector.findNeighbor(
+                index,
+                routingHash,
+                other ->
+                    other != index
+                        && isEligible(members.get(other))
+                        && members.get(other).checkHealth());
         if (secondIndex != KeyRing.NO_INSTANCE
             && members.get(secondIndex).getPendingCount() * SPILL_LOAD_RATIO
                 < peer.getPendingCount()) {

@@ -100,6 +100,15 @@ public final class ZoneRings {
         .toArray();
   }
 
+  /** Returns whether every key tries the caller's zone first. */
+  boolean isAlwaysLocal() {
+    return localKeyShare >= 1;
+  }
+
+  boolean isInCallerZone(int instanceIndex) {
+    return zoneIndexes[instanceIndex] == localZoneIndex;
+  }
+
   private boolean isLocal(long routingHash) {
     return localKeyShare >= 1 || toFraction(RoutingHash.hashPair(0, routingHash)) < localKeyShare;
   }

@@ -1,17 +1,16 @@
-package dev.pulsecache.runtime.health;
+package dev.pulsecache.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A caller's judgement of processes that fail together: one instance, or one zone. Event loop only.
- * See journal/health-model.md.
+ * The judgement of processes that fail together: an instance or a zone that this process calls, or
+ * a holder of its grants. Event loop only. See journal/health-model.md.
  *
  * <p>A domain becomes <i>suspect</i> at a slow round trip, and any timely one clears that. It
- * becomes <i>impaired</i> once it has stayed suspect, provided that at most a third of its siblings
- * are suspect and that one of them has been fast meanwhile. Otherwise the cause is congestion or
- * the caller itself, and moving calls would only add misses. One fast round trip ends the
- * impairment.
+ * becomes <i>impaired</i> once it has stayed suspect, provided that few of its siblings are suspect
+ * and that one of them has been fast meanwhile. Otherwise the cause is congestion or this process
+ * itself, and a reaction would only add misses. One fast round trip ends the impairment.
  */
 public final class FailureDomain {
   public static final long SLOW_ROUND_TRIP_NS = 100_000_000;
@@ -23,22 +22,25 @@ public final class FailureDomain {
   /** Older observations, slow or fast, say nothing about the present. */
   private static final long OBSERVATION_LIFETIME_NS = 4_000_000_000L;
 
-  /** At most one in so many siblings, and at least one, may be impaired. */
-  private static final int MAX_IMPAIRED_SHARE_DIVISOR = 3;
-
   /** How much evidence impairs a domain. */
   public enum Kind {
     /** Its entries migrate, which a short fault does not repay. */
-    INSTANCE(4, 4_000_000_000L),
+    INSTANCE(4, 4_000_000_000L, 1.0 / 3),
+    /** It loses its grants (R21). That removes no capacity, so any minority may be impaired. */
+    HOLDER(3, 1_300_000_000L, 0.499),
     /** Two of its processes must be slow, and no other may answer when asked. */
-    ZONE(2, 200_000_000);
+    ZONE(2, 200_000_000, 1.0 / 3);
 
     private final int minObservationCount;
     private final long minSuspicionNs;
 
-    Kind(int minObservationCount, long minSuspicionNs) {
+    /** The greatest share of suspect siblings at which one is impaired. One alone always may be. */
+    private final double maxSuspectShare;
+
+    Kind(int minObservationCount, long minSuspicionNs, double maxSuspectShare) {
       this.minObservationCount = minObservationCount;
       this.minSuspicionNs = minSuspicionNs;
+      this.maxSuspectShare = maxSuspectShare;
     }
   }
 
@@ -152,14 +154,19 @@ public final class FailureDomain {
     state = State.IMPAIRED;
   }
 
-  private boolean isSuspect(long nowNs) {
+  /** Forgets the slow round trips, because no further ones will be measured. */
+  void clearSuspicion() {
+    state = State.HEALTHY;
+  }
+
+  boolean isSuspect(long nowNs) {
     return isImpaired() || (state == State.SUSPECT && nowNs < lastSlowNs + OBSERVATION_LIFETIME_NS);
   }
 
   private boolean isInMinority(long nowNs) {
     long suspectCount = siblings.stream().filter(sibling -> sibling.isSuspect(nowNs)).count();
     return suspectCount < siblings.size()
-        && suspectCount <= Math.max(1, siblings.size() / MAX_IMPAIRED_SHARE_DIVISOR);
+        && suspectCount <= Math.max(1, siblings.size() * kind.maxSuspectShare);
   }
 
   /** Routing affinity may give this caller no calls to any sibling. */

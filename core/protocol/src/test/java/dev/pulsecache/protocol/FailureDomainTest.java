@@ -1,8 +1,8 @@
-package dev.pulsecache.runtime.health;
+package dev.pulsecache.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.runtime.health.FailureDomain.Kind;
+import dev.pulsecache.protocol.FailureDomain.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
