@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package dev.pulsecache.workload;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.config.yaml.YamlNode;
 import dev.pulsecache.workload.expression.Expression;
 import dev.pulsecache.workload.expression.Scope;
@@ -85,6 +86,9 @@ final class EndpointDecoder {
             service,
             method,
             isWrite,
+            node.get("criticality")
+                .orDefault(isWrite ? Criticality.HIGH : Criticality.NORMAL)
+                .asEnum(Criticality.class),
             argumentNames,
             node.get("cpu_us").orDefault(0).asLong(0, 60_000_000),
             node.get("wait_us").orDefault(0).asLong(0, 3_600_000_000L),

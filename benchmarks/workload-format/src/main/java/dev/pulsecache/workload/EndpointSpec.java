@@ -1,5 +1,6 @@
 package dev.pulsecache.workload;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.workload.expression.Expression;
 import java.util.List;
 
@@ -16,6 +17,7 @@ public record EndpointSpec(
     String service,
     String method,
     boolean isWrite,
+    Criticality criticality,
     List<String> argumentNames,
     long cpuUs,
     long waitUs,

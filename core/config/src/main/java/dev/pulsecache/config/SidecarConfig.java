@@ -1,5 +1,8 @@
 package dev.pulsecache.config;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
  * @param allowedOrigins other origins whose pages may write through an entry sidecar
+ * @param criticalitiesByPath by path pattern, in the order of the file; the first match applies
  * @param allowMissingContext whether an outbound request without {@code Pulse-Context} is forwarded
  *     instead of refused, so that an application works before it propagates the header. It is off
  *     by default because each such request makes every request in progress uncacheable. Turn it on
@@ -32,10 +36,13 @@ public record SidecarConfig(
     List<String> constantPaths,
     List<String> ignoredHeaders,
     List<String> allowedOrigins,
+    Map<String, Criticality> criticalitiesByPath,
     boolean allowMissingContext,
     Map<String, Integer> partitionPartCounts,
     @Nullable String postgresUrl) {
   private static final int MAX_PARTITION_PART_COUNT = 100;
+  private static final String PATH_PATTERN = "/[!-~&&[^?#]]*";
+  private static final String PATH_DESCRIPTION = "a path such as /products/*";
 
   static SidecarConfig decode(YamlNode node) {
     Map<String, Integer> partCounts = new HashMap<>();
@@ -59,13 +66,31 @@ public record SidecarConfig(
                         origin,
                         "\\*|[a-z][a-z0-9+.-]*://[^/*A-Z\\s]+",
                         "* or a lower-case origin such as https://shop.example")),
+        decodeCriticalities(node, PATH_PATTERN, PATH_DESCRIPTION),
         node.get("allow_missing_context").orDefault(false).asBoolean(),
         Map.copyOf(partCounts),
         url.isPresent() ? url.asString() : null);
   }
 
   private static String decodePathPattern(YamlNode node) {
-    return decodeMatching(node, "/[!-~&&[^?#]]*", "a path such as /products/*");
+    return decodeMatching(node, PATH_PATTERN, PATH_DESCRIPTION);
+  }
+
+  /** Decodes the field {@code criticality} of a section, whose keys must match {@code pattern}. */
+  static Map<String, Criticality> decodeCriticalities(
+      YamlNode section, String pattern, String description) {
+    Map<String, Criticality> criticalities = new LinkedHashMap<>();
+    section
+        .get("criticality")
+        .asMap()
+        .forEach(
+            (key, value) -> {
+              if (!key.matches(pattern)) {
+                value.reportError("expected the field's name to be " + description);
+              }
+              criticalities.put(key, value.asEnum(Criticality.class));
+            });
+    return Collections.unmodifiableMap(criticalities);
   }
 
   static String decodeMatching(YamlNode node, String pattern, String description) {

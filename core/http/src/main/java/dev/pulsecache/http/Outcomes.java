@@ -3,6 +3,7 @@ package dev.pulsecache.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.CachedResponse;
@@ -43,16 +44,22 @@ public final class Outcomes {
         responder);
   }
 
-  /** Like the above, for a client with its own timeout. {@code hasCancelled} is thread-safe. */
+  /**
+   * Like the above, for a client with its own timeout.
+   *
+   * @param criticality replaces that of the endpoint, unless it is null
+   * @param hasCancelled must be thread-safe
+   */
   public static void fetchOutcome(
       ServiceNode node,
       HostedEndpoint endpoint,
       CallKey key,
       long timeoutNs,
       @Nullable String traceContext,
+      @Nullable Criticality criticality,
       BooleanSupplier hasCancelled,
       BiConsumer<Outcome, String> responder) {
-    var options = new ClientOptions(/* criticality= */ null, hasCancelled);
+    var options = new ClientOptions(criticality, hasCancelled);
     fetchOutcome(node, endpoint, key, timeoutNs, traceContext, options, responder);
   }
 

@@ -90,7 +90,8 @@ final class ServiceCache {
             intercepted.getServerCallHandler(),
             limits);
     ReadEndpoint<HttpMessage, HttpMessage> endpoint =
-        GrpcMessages.createEndpoint(pulse.instance.config().service(), method.getFullName());
+        GrpcMessages.createEndpoint(pulse.instance.config().service(), method.getFullName())
+            .withCriticality(pulse.settings.getCriticality(method.getFullName()));
     cachedNames.add(method.getFullName());
     pulse.node.addEndpoint(endpoint, method::handleRead);
     return method.definition.withServerCallHandler(

@@ -51,6 +51,7 @@ public final class GrpcEntry {
         new CallKey(endpointName, argument),
         Math.clamp(clientTimeoutNs, 1, node.getConfig().requestTimeout().toNanos()),
         request.traceContext(),
+        /* criticality= */ null,
         hasCancelled,
         (outcome, cacheStatus) -> {
           if (outcome.status() == Status.OK) {

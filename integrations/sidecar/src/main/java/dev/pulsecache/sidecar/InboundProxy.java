@@ -1,6 +1,7 @@
 package dev.pulsecache.sidecar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Endpoint;
@@ -42,8 +43,12 @@ record InboundProxy(
     var key = new CallKey(endpoint.getName(), HttpMessage.CODEC.encode(request));
     Outcomes.fetchOutcome(
         node,
+        requireNonNull(node.findEndpoint(endpoint.getName())),
         key,
+        node.getConfig().requestTimeout().toNanos(),
         traceContext,
+        rules.findCriticality(target),
+        () -> false,
         (outcome, cacheStatus) -> {
           if (outcome.status() == Status.OK) {
             sendResponse(exchange, HttpMessage.CODEC.decode(outcome.body()), cacheStatus);

@@ -1,5 +1,10 @@
 package dev.pulsecache.sidecar;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.http.server.HttpExchange;
@@ -9,10 +14,24 @@ import dev.pulsecache.sidecar.api.HttpMessage;
 final class RequestRules {
   final SidecarConfig settings;
   private final PathPatterns cacheablePosts;
+  private final Map<PathPatterns, Criticality> criticalities = new LinkedHashMap<>();
 
   RequestRules(SidecarConfig settings) {
     this.settings = settings;
     this.cacheablePosts = new PathPatterns(settings.cacheablePosts());
+    settings
+        .criticalitiesByPath()
+        .forEach((path, value) -> criticalities.put(new PathPatterns(List.of(path)), value));
+  }
+
+  /** Returns the criticality of the first pattern that matches {@code target}, or null. */
+  @Nullable Criticality findCriticality(String target) {
+    for (Map.Entry<PathPatterns, Criticality> entry : criticalities.entrySet()) {
+      if (entry.getKey().matchesTarget(target)) {
+        return entry.getValue();
+      }
+    }
+    return null;
   }
 
   boolean isRead(HttpExchange exchange, String target) {

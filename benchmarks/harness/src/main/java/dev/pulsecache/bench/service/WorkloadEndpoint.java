@@ -28,8 +28,10 @@ public final class WorkloadEndpoint<Q, R> {
         spec.isWrite()
             ? WriteEndpoint.of(spec.getName(), requestFormat.codec(), responseFormat.codec())
                 .withRoutingKey(requestKey)
+                .withCriticality(spec.criticality())
             : ReadEndpoint.of(spec.getName(), requestFormat.codec(), responseFormat.codec())
-                .withRoutingKey(requestKey);
+                .withRoutingKey(requestKey)
+                .withCriticality(spec.criticality());
   }
 
   public String getName() {
