@@ -1,10 +1,10 @@
 package dev.pulsecache.config;
 
-import java.util.Map;
 import dev.pulsecache.api.Criticality;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +25,12 @@ public record GrpcConfig(
     @Nullable Address address,
     List<String> trustedCalls) {
   /** The settings of a Java server whose service has no {@code grpc} section. */
-  public static final GrpcConfig DEFAULT = new GrpcConfig(Set.of(), List.of(), Map.of(), null, List.of());
+  public static final GrpcConfig DEFAULT =
+      new GrpcConfig(Set.of(), List.of(), Map.of(), null, List.of());
 
   private static final String METHOD_PATTERN = "[\\w.]+/\\w+";
-  private static final String METHOD_DESCRIPTION = "a full method name such as shop.Catalog/GetProduct";
+  private static final String METHOD_DESCRIPTION =
+      "a full method name such as shop.Catalog/GetProduct";
 
   public Criticality getCriticality(String fullMethodName) {
     return criticalitiesByMethod.getOrDefault(fullMethodName, Criticality.NORMAL);
@@ -46,8 +48,7 @@ public record GrpcConfig(
 
   /** Has no wildcard, which would also match a write or a stream that is added later. */
   private static String decodeMethodName(YamlNode node) {
-    return SidecarConfig.decodeMatching(
-            node, "/?" + METHOD_PATTERN, METHOD_DESCRIPTION)
+    return SidecarConfig.decodeMatching(node, "/?" + METHOD_PATTERN, METHOD_DESCRIPTION)
         .replaceFirst("^/", "");
   }
 

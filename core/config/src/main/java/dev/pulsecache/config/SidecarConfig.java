@@ -1,10 +1,10 @@
 package dev.pulsecache.config;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import dev.pulsecache.api.Criticality;
 import dev.pulsecache.config.yaml.YamlNode;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -34,12 +35,20 @@ class OverloadTest {
   void entryServiceShedsWhileLeafIsCongestedAndThenRecovers() {
     cluster.addRead(FRONT, (context, key) -> context.call(MIDDLE, key));
     cluster.addRead(MIDDLE, (context, key) -> context.call(LEAF, key));
-    cluster.addRead(LEAF, (_, key) -> key);
+    var workMs = new AtomicLong();
+    cluster.addRead(
+        LEAF,
+        (_, key) -> {
+          workMs.addAndGet(20);
+          return key;
+        });
     cluster.start("front-0", "middle-0", "leaf-0");
     var isLeafSlow = new AtomicBoolean(true);
+    // The leaf's capacity is 50 calls per second.
     cluster
         .getLoop("leaf-0")
-        .addIterationHook(() -> LockSupport.parkNanos(isLeafSlow.get() ? 60_000_000 : 0));
+        .addIterationHook(
+            () -> LockSupport.parkNanos(isLeafSlow.get() ? workMs.getAndSet(0) * 1_000_000 : 0));
     var wasShedAtEntry = new AtomicBoolean();
 
     waitUntil(

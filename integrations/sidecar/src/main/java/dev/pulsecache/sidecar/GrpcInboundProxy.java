@@ -61,7 +61,8 @@ final class GrpcInboundProxy {
   void addEndpoints(String serviceName, PathPatterns constantPaths, Runnable availabilityCheck) {
     for (String method : settings.cacheableMethods()) {
       ReadEndpoint<HttpMessage, HttpMessage> endpoint =
-          GrpcMessages.createEndpoint(serviceName, method).withCriticality(settings.getCriticality(method));
+          GrpcMessages.createEndpoint(serviceName, method)
+              .withCriticality(settings.getCriticality(method));
       boolean isConstant = constantPaths.matchesTarget("/" + method);
       endpointNamesByMethod.put(method, endpoint.getName());
       node.addEndpoint(

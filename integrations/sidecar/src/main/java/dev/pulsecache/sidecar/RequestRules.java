@@ -1,14 +1,14 @@
 package dev.pulsecache.sidecar;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import dev.pulsecache.api.Criticality;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP requests into the reads and writes of one sidecar service. Immutable. */
 final class RequestRules {

@@ -96,8 +96,7 @@ public final class InMemoryProcess implements Clock, TransportFactory {
         ChannelFactory.LOOPBACK,
         this,
         this::executeSlice,
-        new Discovery(name -> List.of(InetAddress.ofLiteral(name))),
-        () -> false);
+        new Discovery(name -> List.of(InetAddress.ofLiteral(name))));
   }
 
   private void executeSlice(Runnable slice) {

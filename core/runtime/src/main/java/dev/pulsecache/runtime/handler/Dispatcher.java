@@ -330,7 +330,6 @@ public final class Dispatcher {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
     admission.tick(nowNs, services.scheduler().getLoopDelayNs());
-    admissionController.setNetworkLatencyNs(caller.getTransitMonitor().getMeanLatencyNs());
     admissionController.tick(nowNs);
   }
 

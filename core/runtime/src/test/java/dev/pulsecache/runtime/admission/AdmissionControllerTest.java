@@ -181,6 +181,7 @@ class AdmissionControllerTest {
   @Test
   void admitsLessThanOneRequestAtATimeAmongManyInstancesAndRecovers() {
     admission.setInstanceCount(455);
+    offerLoad(1000);
     downstream = _ -> new Behavior(100, CongestionSource.QUEUE);
     offerLoad(4000);
     startCount = 0;
@@ -307,6 +308,27 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void admitsCheapEndpointOnAStarvedHost() {
+    downstream =
+        endpoint -> {
+          int cheapLatencyMs = clock.nowNs % (100 * MILLISECOND_NS) == 0 ? 1 : 150;
+          return new Behavior(
+              endpoint.equals(first) ? 1000 : cheapLatencyMs, CongestionSource.QUEUE);
+        };
+
+    runEachMillisecond(
+        20_000,
+        () -> {
+          offerRequest(first);
+          if (clock.nowNs % (5 * MILLISECOND_NS) == 0) {
+            offerRequest(second);
+          }
+        });
+
+    assertThat(refusalCounts).doesNotContainKey(second);
+  }
+
+  @Test
   void toleratesAMinorityOfDelayedRequestsAgainAfterAnOverload() {
     downstream =
         _ ->
@@ -330,33 +352,30 @@ class AdmissionControllerTest {
 
   @Test
   void toleratesShortQueuesOnASlowNetwork() {
-    admission.setNetworkLatencyNs(2 * MILLISECOND_NS);
-    downstream = _ -> new Behavior(60, CongestionSource.QUEUE);
+    downstream = _ -> new Behavior(startCount % 2 == 0 ? 1 : 40, NO_QUEUE);
+    offerLoad(2000);
+    downstream = _ -> new Behavior(80, CongestionSource.QUEUE);
     offerLoad(5000);
     assertThat(refusalCounts).isEmpty();
   }
 
   @Test
-  void refusesNothingUntilANewJvmHasCompiledItsCode() {
-    admission.setCompilerCheck(() -> clock.getMonotonicNs() < 4000 * MILLISECOND_NS);
+  void refusesNothingWhileNewJvmsAreSlowAtAnyLoad() {
     downstream = _ -> new Behavior(200, CongestionSource.QUEUE);
-    offerLoad(4000);
+    offerLoad(8000);
     assertThat(refusalCounts).isEmpty();
-
-    offerLoad(4000);
-    assertThat(refusalCounts).isNotEmpty();
   }
 
   @Test
-  void keepsItsLimitIfCompilationResumesDuringOverload() {
-    downstream = _ -> new Behavior(200, CongestionSource.QUEUE);
-    offerLoad(4000);
-    double limit = admission.getLimit();
-
-    admission.setCompilerCheck(() -> true);
+  void stopsRefusingOnceALowLimitHasNotLoweredTheLatency() {
     offerLoad(1000);
+    downstream = _ -> new Behavior(150, CongestionSource.QUEUE);
+    offerLoad(15_000);
+    refusalCounts.clear();
 
-    assertThat(admission.getLimit()).isEqualTo(limit);
+    offerLoad(5000);
+
+    assertThat(refusalCounts).isEmpty();
   }
 
   /** Starts one request per {@code intervalNs}, and reports a wait above 10 ms. */

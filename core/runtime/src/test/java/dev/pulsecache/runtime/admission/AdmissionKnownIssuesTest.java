@@ -43,26 +43,9 @@ class AdmissionKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Delayed requests of all endpoints share one limit",
-      withExceptions = AssertionError.class)
-  void admitsCheapEndpointOnAStarvedHost() {
-    for (int timeMs = 0; timeMs < 20_000; timeMs++) {
-      advanceOneMillisecond();
-      offerRequest("front.page", 1000, /* isQueued= */ true);
-      if (timeMs % 5 == 0) {
-        offerRequest("front.row", timeMs % 100 == 0 ? 1 : 150, /* isQueued= */ true);
-      }
-    }
-
-    assertThat(refusedEndpoints).doesNotContain("front.row");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A load above the capacity of new JVMs is refused until they have warmed up",
       withExceptions = AssertionError.class)
   void admitsEveryRequestDuringAColdStart() {
-    admission.setCompilerCheck(() -> clock.nowNs < 10_000 * MILLISECOND_NS);
     for (int timeMs = 0; timeMs < 15_000; timeMs++) {
       advanceOneMillisecond();
       // For 10 s, the cluster completes half of the offered rate.

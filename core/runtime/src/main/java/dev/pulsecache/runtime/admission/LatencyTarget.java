@@ -1,0 +1,63 @@
+package dev.pulsecache.runtime.admission;
+
+/**
+ * The latency at which a congested endpoint's limit settles. It is relative to the endpoint's own
+ * latency without overload, so it suits slow networks, busy hosts and slow handlers. Event loop
+ * only.
+ */
+final class LatencyTarget {
+  // The delay that queues may add is a multiple of the usual latency, within bounds.
+  private static final double USUAL_LATENCY_MULTIPLIER = 4;
+  private static final double MIN_DELAY_NS = 30e6;
+  private static final double MAX_DELAY_NS = 200e6;
+
+  /** The recent latency is the moving average of this many successes. */
+  private static final int SMOOTHING_COUNT = 64;
+
+  /** Per tick. The usual latency doubles in 45 s, so it follows a cluster but not a surge. */
+  private static final double USUAL_LATENCY_GROWTH = 1.0003;
+
+  /** So many late successes at the minimum limit show that a low limit does not help. */
+  private static final int MIN_PROBE_COUNT = 8;
+
+  /** Less than the time for which a {@link Permit} can hold its slot, or no request were late. */
+  private static final double MAX_TARGET_NS = 1.5e9;
+
+  private long successCount;
+  private int probeCount;
+  private double minLatencyNs;
+  private double recentLatencyNs;
+
+  /** The lower envelope of the recent latency. */
+  private double usualLatencyNs = MAX_DELAY_NS;
+
+  double getValueNs(boolean isRecovering) {
+    double delayNs = isRecovering ? MAX_DELAY_NS : USUAL_LATENCY_MULTIPLIER * usualLatencyNs;
+    return Math.min(MAX_TARGET_NS, minLatencyNs + Math.clamp(delayNs, MIN_DELAY_NS, MAX_DELAY_NS));
+  }
+
+  /**
+   * @param isProbe whether it started at the minimum limit, where the endpoint's own requests cause
+   *     no queue. The latency of such requests is the new normal.
+   */
+  void recordSuccess(double latencyNs, boolean isReported, boolean isProbe) {
+    if (++successCount == 1) {
+      minLatencyNs = isReported ? MAX_DELAY_NS : latencyNs;
+    }
+    recentLatencyNs += (latencyNs - recentLatencyNs) / Math.min(successCount, SMOOTHING_COUNT);
+    probeCount = isProbe ? probeCount + 1 : 0;
+    if (probeCount >= MIN_PROBE_COUNT) {
+      minLatencyNs = recentLatencyNs = usualLatencyNs = latencyNs;
+    }
+    minLatencyNs = Math.min(minLatencyNs, latencyNs);
+    if (successCount >= SMOOTHING_COUNT) {
+      usualLatencyNs = Math.min(usualLatencyNs, recentLatencyNs);
+    }
+  }
+
+  void tick(boolean isCongested) {
+    if (!isCongested) {
+      usualLatencyNs = Math.min(MAX_DELAY_NS, usualLatencyNs * USUAL_LATENCY_GROWTH);
+    }
+  }
+}
