@@ -188,6 +188,8 @@ final class InMemoryLink implements Link {
       case Frame.Invalidate invalidate -> invalidate.grantIds().length;
       case Frame.Ack ack -> ack.grantIds().length;
       case Frame.Release release -> release.grantIds().length;
+      case Frame.Suspend suspend -> suspend.grantIds().length;
+      case Frame.Resume resume -> resume.grantIds().length;
       case Frame.Reclaim reclaim -> reclaim.calls().size();
       default -> 0;
     };
