@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * value is read or sent, so this also works for keys without content.
  */
 final class KeyReclaimer {
-  private static final int MAX_BATCH_KEY_COUNT = 512;
+  /** Until a batch has its results, the leader searches it for each written key. */
+  private static final int MAX_BATCH_KEY_COUNT = 4096;
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int MAX_PENDING_BATCH_COUNT = 32;
+  private static final int MAX_PENDING_BATCH_COUNT = 4;
 
   /**
    * All writes of the shard wait for the scans that are sent again, so further ones are revoked.
@@ -89,8 +91,8 @@ final class KeyReclaimer {
   }
 
   private void sendBatch(HolderLink target) {
-    var batch = new IntArrayList(MAX_BATCH_KEY_COUNT);
-    List<CallKey> calls = new ArrayList<>(MAX_BATCH_KEY_COUNT);
+    var batch = new IntArrayList();
+    List<CallKey> calls = new ArrayList<>();
     for (int byteCount = 0;
         nextEntry != NONE && calls.size() < MAX_BATCH_KEY_COUNT && byteCount < MAX_BATCH_BYTES;
         nextEntry = entries.nextSetBit(nextEntry + 1)) {

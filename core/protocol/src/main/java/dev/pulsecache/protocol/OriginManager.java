@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OriginManager extends Manager {
   private static final String KEY = "key";
-  private static final int RECLAIMED_KEYS_PER_STEP = 16;
+  private static final int RECLAIMED_KEYS_PER_STEP = 4;
   private static final int RECLAIMED_RESULTS_PER_TICK = 512;
 
   private static final Outcome NOT_LEADER =
@@ -53,7 +53,7 @@ public final class OriginManager extends Manager {
     super(clock, settings, limits);
     this.log = log;
     this.registry = new LinkRegistry(this, log);
-    this.reclaimedGrants = new ReclaimedGrants(this, this::findOrAddReclaimedResult);
+    this.reclaimedGrants = new ReclaimedGrants(this);
     registry.commitRecord(this::startServing);
   }
 
@@ -115,7 +115,7 @@ public final class OriginManager extends Manager {
    * RequestKind#READ} causes bookkeeping.
    */
   public void read(GrantorLink link, Frame.Request request, byte[] key, OriginRead source) {
-    startRead(link, request, source, () -> blockedKeys.find(key), () -> new CallKey(KEY, key));
+    startRead(link, request, source, () -> blockedKeys.find(key), () -> toResultKey(key));
   }
 
   /** Like {@link #read}, for a scan. Its result covers only the range that it has read. */
@@ -251,46 +251,22 @@ public final class OriginManager extends Manager {
     if (link.isClosed) {
       return;
     }
-    long[] grantIds = new long[frame.calls().size()];
-    for (int index = 0; index < grantIds.length; index++) {
-      CallKey call = frame.calls().get(index);
-      grantIds[index] =
-          isKeyRead.test(call)
-              ? reclaimKey(link, frame.position(), call.getArgument())
-              : Frame.Reclaimed.RESEND;
-    }
-    link.send(new Frame.Reclaimed(grantIds));
+    link.send(
+        new Frame.Reclaimed(
+            reclaimedGrants.addGrants(
+                link, frame.calls(), isKeyRead, key -> isReclaimable(frame.position(), key))));
   }
 
-  private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
+  private boolean isReclaimable(StorePosition position, byte[] key) {
     return log.getState().isUnchangedSince(position, key)
-            && !unloggedBarriers.mayHaveChangedKey(key)
-            && isValueVersionLogged()
-            && blockedKeys.find(key).isEmpty()
-            && (revokedKeys == null || !revokedKeys.test(key))
-        ? addReclaimedGrant(link, position, key)
-        : Frame.Reclaimed.REFUSED;
+        && !unloggedBarriers.mayHaveChangedKey(key)
+        && isValueVersionLogged()
+        && blockedKeys.find(key).isEmpty()
+        && (revokedKeys == null || !revokedKeys.test(key));
   }
 
-  private long addReclaimedGrant(GrantorLink link, StorePosition position, byte[] key) {
-    if (position.termId() == log.getTermId()) {
-      // Within one term, the results of the old link's grants may still fill the budget.
-      var _ = reclaim(2);
-      CallRecord result = grantor.results.findRecord(new CallKey(KEY, key));
-      if (result != null && result.isValid() && tryReserve(GrantTable.RECORD_BYTES, 0)) {
-        return link.addGrant(result.slot, 0);
-      }
-    }
-    return reclaimedGrants.addGrant(link, key);
-  }
-
-  /** Returns the slot of the result that a reclaimed grant joins. Its memory has been reserved. */
-  private int findOrAddReclaimedResult(byte[] key) {
-    var resultKey = new CallKey(KEY, key);
-    CallRecord result = grantor.results.findRecord(resultKey);
-    return result != null && (result.isValid() || grantor.isRevoking(result.slot))
-        ? result.slot
-        : grantor.addKey(resultKey).slot;
+  static CallKey toResultKey(byte[] key) {
+    return new CallKey(KEY, key);
   }
 
   /**
@@ -324,7 +300,7 @@ public final class OriginManager extends Manager {
     for (int index = 0; index < keys.size(); index++) {
       byte[] key = keys.get(index);
       reclaimedGrants.attachGrants(key);
-      resolveFor(barrier, key, new CallKey(KEY, key), nextValues.apply(index));
+      resolveFor(barrier, key, toResultKey(key), nextValues.apply(index));
       hotKeys.recordBarrier(key, grantor.lastTickNs);
     }
     scannedRanges
@@ -453,6 +429,12 @@ public final class OriginManager extends Manager {
       runBeforeFlush(onHandedOver);
       onHandedOver = null;
     }
+  }
+
+  @Override
+  boolean continueWork() {
+    reclaimedGrants.updateBudget();
+    return false;
   }
 
   @Override

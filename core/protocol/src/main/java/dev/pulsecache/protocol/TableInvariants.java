@@ -27,7 +27,7 @@ public final class TableInvariants {
       invariants.checkEntries(cacheManager.holder);
     }
     if (manager instanceof OriginManager origin) {
-      invariants.dependencyBytes += origin.reclaimedGrants.getReservedBytes();
+      invariants.dependencyBytes += origin.reclaimedGrants.getCountedBytes();
     }
     invariants.checkBudget();
   }

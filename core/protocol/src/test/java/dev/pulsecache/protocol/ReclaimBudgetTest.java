@@ -4,7 +4,9 @@ import static dev.pulsecache.protocol.TestChain.createKey;
 import static dev.pulsecache.protocol.TestChain.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,28 @@ class ReclaimBudgetTest {
     oldLink.onClosed();
 
     assertAllReclaimed(openLink(1));
+  }
+
+  @Test
+  void barrierWaitsForAGrantWhoseResultDoesNotFit() {
+    GrantorLink link = openLink(0);
+    List<CallKey> keys = IntStream.range(0, 6000).mapToObj(row -> createKey("row" + row)).toList();
+    origin.reclaim(link, new Frame.Reclaim(log.state.getPosition(), keys), _ -> true);
+    while (origin.runPendingWork()) {}
+    long[] grantIds = ((Frame.Reclaimed) toHolders.frames.getLast()).grantIds();
+    assertThat(grantIds).doesNotContain(Frame.Reclaimed.REFUSED);
+
+    var isReady = new AtomicBoolean();
+    origin.beginWrite(keys.stream().map(CallKey::getArgument).toList(), () -> isReady.set(true));
+    assertThat(origin.getStats().dependencyBytes()).isLessThanOrEqualTo(350_000);
+    link.receive(new Frame.Release(Arrays.copyOf(grantIds, grantIds.length - 1)));
+    while (origin.runPendingWork()) {}
+    assertThat(isReady).isFalse();
+
+    link.receive(new Frame.Release(grantIds));
+    while (origin.runPendingWork()) {}
+    assertThat(isReady).isTrue();
+    TableInvariants.checkTables(origin);
   }
 
   private GrantorLink openLink(long linkId) {
