@@ -40,6 +40,7 @@ public final class CacheManager extends Manager {
   final List<Migration> migrations = new ArrayList<>();
   final List<GuardRelease> guardReleases = new ArrayList<>();
   final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
+  int minLapseEntryCount = ShardOutages.DEFAULT_MIN_ENTRY_COUNT;
   boolean isDraining;
   boolean isIdle;
 
@@ -107,6 +108,11 @@ public final class CacheManager extends Manager {
   public void setIdleTimeout(long timeoutNs) {
     idleTimeoutNs = timeoutNs;
     isIdle = false;
+  }
+
+  /** Sets the number of entries from which late shards are not suspended (R9). Simulations lower it. */
+  public void setMinLapseEntryCount(int entryCount) {
+    minLapseEntryCount = entryCount;
   }
 
   /** Sets the number of dependents from which an entry gets a guard (R15). Simulations lower it. */
@@ -419,7 +425,8 @@ public final class CacheManager extends Manager {
   @Override
   void handleTick(long nowNs) {
     super.handleTick(nowNs);
-    if (!renewalWaiters.isEmpty()) {
+    // A lapse stops the rounds (R13), so only the tick notices that a renewal is due.
+    if (!renewalWaiters.isEmpty() || shardOutageDistance < Frame.ShardOutage.NONE) {
       requestLeaseRenewal();
     }
   }

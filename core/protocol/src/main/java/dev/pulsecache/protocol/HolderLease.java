@@ -78,6 +78,10 @@ final class HolderLease {
     return state;
   }
 
+  long getStateStartNs() {
+    return stateStartNs;
+  }
+
   void transitionTo(State next) {
     if (!state.canTransitionTo(next)) {
       throw new IllegalStateException("a lease cannot change from " + state + " to " + next);
@@ -260,8 +264,12 @@ final class HolderLease {
             && manager.clock.getMonotonicNs() - stateStartNs > manager.settings.linkTimeoutNs());
   }
 
-  /** Returns whether holding back the lease limits any longer would stop unrelated hits. */
-  boolean hasRecoveryTimedOut(long nowNs, boolean isRenewalExpected) {
+  /**
+   * Returns whether holding back the lease limits any longer would stop unrelated hits.
+   *
+   * @param isLapseAnnounced whether a shard outage explains a lapse of the greater heights (R23)
+   */
+  boolean hasRecoveryTimedOut(long nowNs, boolean isRenewalExpected, boolean isLapseAnnounced) {
     long deadlineNs = deadlines.getNs(0);
     for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
       deadlineNs = Math.min(deadlineNs, deadlines.getNs(Integer.numberOfTrailingZeros(mask)));
@@ -270,7 +278,7 @@ final class HolderLease {
         scaleTimeoutNs(isRenewalExpected ? -MAX_LAPSE_FACTOR : SUSPENSION_MARGIN_FACTOR);
     return nowNs >= graceEndNs
         && nowNs - stateStartNs > scaleTimeoutNs(MIN_RECOVERY_FACTOR)
-        && deadlineNs < nowNs + marginNs;
+        && (isLapseAnnounced ? receivedDeadlineNs : deadlineNs) < nowNs + marginNs;
   }
 
   boolean isOfLaterTerm(HolderLease other) {

@@ -55,6 +55,7 @@ public final class HolderLink extends ProtocolLink {
   private boolean isConfirmed;
 
   private long lastSampleNs;
+  private long lapseEndNs = Long.MIN_VALUE;
   private int grantorOutageDistance = Frame.ShardOutage.NONE;
 
   HolderLink(
@@ -469,8 +470,21 @@ public final class HolderLink extends ProtocolLink {
   private boolean isSuspensionDue(long nowNs) {
     boolean isRenewalExpected =
         isClosed ? group.findSuccessor(this) != null : lease.isOriginRenewing(nowNs);
-    return lease.hasRecoveryTimedOut(nowNs, isRenewalExpected)
+    boolean isLapseAnnounced = grantorOutageDistance < Frame.ShardOutage.NONE;
+    return (lease.hasRecoveryTimedOut(nowNs, isRenewalExpected, isLapseAnnounced)
+            && !tryLapse(nowNs))
         || (migration != null && migration.isServiceUnavailable());
+  }
+
+  /** Once chosen, a lapse lasts while the link's entries move, although their number falls. */
+  private boolean tryLapse(long nowNs) {
+    long endNs = lease.getStateStartNs() + ShardOutages.MAX_LAPSE_NS;
+    if (group.leaderRead != null
+        && lapseEndNs != endNs
+        && ShardOutages.prefersLapse(holder.links.values(), cache.minLapseEntryCount)) {
+      lapseEndNs = endNs;
+    }
+    return nowNs < lapseEndNs;
   }
 
   void scheduleRevocation(long[] grantIds, RevocationTask.Mode mode) {
@@ -484,7 +498,9 @@ public final class HolderLink extends ProtocolLink {
   /** R23: returns the number of links to a shard that is changing its leader, this one included. */
   int getShardOutageDistance(long nowNs) {
     if (group.leaderRead == null) {
-      return lease.getState() == State.CURRENT ? grantorOutageDistance + 1 : Frame.ShardOutage.NONE;
+      return lease.acceptsDependents() && !isClosed
+          ? grantorOutageDistance + 1
+          : Frame.ShardOutage.NONE;
     }
     boolean isAwaited = lease.isOverdue() || hasSuspendedEntries || resumptionTaskCount > 0;
     return isAwaited && lease.isOutageRecent(nowNs) && !entriesByGrantId.isEmpty()

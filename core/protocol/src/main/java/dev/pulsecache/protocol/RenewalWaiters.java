@@ -35,6 +35,9 @@ final class RenewalWaiters {
   /** Per height, when a renewal last lasted until the next. */
   private final long[] lastFullRenewalsNs = new long[Deadlines.HEIGHT_COUNT];
 
+  /** After an outage, lapsed responses wait until then for the lease that follows its end. */
+  private long renewalTimeoutNs = Long.MIN_VALUE;
+
   RenewalWaiters(Manager manager) {
     this.manager = manager;
     Arrays.fill(lastFullRenewalsNs, Long.MIN_VALUE);
@@ -98,7 +101,9 @@ final class RenewalWaiters {
         waiter.link() == null
             ? manager.getShardOutageDistance()
             : waiter.link().getShardOutageDistance(nowNs) - 1;
-    boolean isShardAwaited = outageDistance <= response.height && nowNs < waiter.outageTimeoutNs();
+    boolean isShardAwaited =
+        (outageDistance <= response.height || (response.isActive() && nowNs < renewalTimeoutNs))
+            && nowNs < waiter.outageTimeoutNs();
     return response.isValid()
         && !response.hasExpired(manager.clock)
         && (isShardAwaited || (response.isActive() && nowNs < waiter.lapseTimeoutNs()));
@@ -110,6 +115,9 @@ final class RenewalWaiters {
 
   /** Ends the waits that are over. Call it when the lease limits have been updated. */
   void notifyWaiters(long nowNs) {
+    if (manager.getShardOutageDistance() < Frame.ShardOutage.NONE) {
+      renewalTimeoutNs = nowNs + manager.settings.linkTimeoutNs();
+    }
     waiters.removeIf(
         waiter -> {
           boolean isOver =

@@ -99,6 +99,14 @@ record Profile(
         HEALTHY.randomRoutingShare);
   }
 
+  /**
+   * Returns whether late shards lapse as if the caches were large (R9). It follows from another
+   * setting, because a further random number would change every regression seed.
+   */
+  boolean prefersLapses() {
+    return sliceStepLimit == 2 || sliceStepLimit == 4096;
+  }
+
   LeaseSettings generateLeaseSettings(Scenario scenario, SeededRandom random) {
     LeaseSettings lease =
         hasMixedLeases ? random.nextElement(scenario.leases) : scenario.leases.getFirst();

@@ -51,6 +51,9 @@ final class ServiceInstance implements Server {
     String zoneName = cluster.selectZone();
     manager.setZoneSource(() -> zoneName);
     manager.setGuardThreshold(cluster.profile.guardThreshold());
+    if (cluster.profile.prefersLapses()) {
+      manager.setMinLapseEntryCount(1);
+    }
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(
         settings,

@@ -7,7 +7,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that miss a time limit of the recovery. None has a stale read. */
 class SimulationKnownIssuesTest {
-  private static final long LATE_SURVIVAL_SEED = 1308;
+  private static final long LATE_SURVIVAL_SEED = 2016;
 
   @Test
   @ExpectedToFail(
