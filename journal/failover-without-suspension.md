@@ -44,3 +44,15 @@ The simulation has `--zones 3 --scale 0.01 --key-share 0.2 --shards 6 --hosts 15
 | Lost checkout-seconds | 1.7 | 1.2 |
 | Seconds with a read p50 above 100 ms | 2 | 2 |
 | Read p50 in the worst second, ms | 1,802 | 1,196 |
+
+A chain of five services over one shard with 60,000 cached keys ran with the model's own costs, exact keys and the default threshold. "After" also has the [cheaper reclaims](bulk-reclaim.md), which the model does not reward. Cells are the read p99 of the worst second, and
+the seconds with a read p50 above 100 ms.
+
+| Fault of the leader | Before | After |
+|---|--:|--:|
+| A pause, with a cold successor | 2,392 ms, 2 | 2,277 ms, 1 |
+| A second pause | 639 ms, 0 | 643 ms, 0 |
+| A crash | 3,703 ms, 2 | 713 ms, 0 |
+
+**With idle cores it gains nothing.** The same chain ran once per build on real processes, with 240,000 keys, six cores and about two of them busy. The slowest write after two pauses and a crash took 1,163, 979 and 457 ms before, and 1,253, 946 and 436 ms after.
+Read p99 in the worst second was 676, 514 and 88 ms before, and 815, 573 and 74 ms after. A suspension lets the results resume one by one, and a lapse ends only with the last key. No reply was stale. The change is for saturated hosts, and was not measured on any.

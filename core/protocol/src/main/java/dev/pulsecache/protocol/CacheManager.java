@@ -110,7 +110,9 @@ public final class CacheManager extends Manager {
     isIdle = false;
   }
 
-  /** Sets the number of entries from which late shards are not suspended (R9). Simulations lower it. */
+  /**
+   * Sets the number of entries from which late shards are not suspended (R9). Simulations lower it.
+   */
   public void setMinLapseEntryCount(int entryCount) {
     minLapseEntryCount = entryCount;
   }

@@ -9,10 +9,10 @@ import java.util.function.Predicate;
 /**
  * R17: gives an origin's grants for reclaimed keys, and keeps them until each has its result.
  *
- * <p>Reads and writes wait until every holder has reclaimed, and a result costs several cache misses
- * and objects. So a reclaim only allocates the grants and keeps a {@link ReclaimedBatch}, and results
- * are created a few per tick afterwards. A barrier first creates those of its own keys. See
- * journal/bulk-reclaim.md.
+ * <p>Reads and writes wait until every holder has reclaimed, and a result costs several cache
+ * misses and objects. So a reclaim only allocates the grants and keeps a {@link ReclaimedBatch},
+ * and results are created a few per tick afterwards. A barrier first creates those of its own keys.
+ * See journal/bulk-reclaim.md.
  */
 final class ReclaimedGrants {
   private final Manager manager;
@@ -66,7 +66,9 @@ final class ReclaimedGrants {
     return grantIds;
   }
 
-  /** A full origin may still have the result, for another holder or for the link that has closed. */
+  /**
+   * A full origin may still have the result, for another holder or for the link that has closed.
+   */
   private long tryAddAttachedGrant(GrantorLink link, byte[] key) {
     var _ = manager.reclaim(2);
     CallKey resultKey = OriginManager.toResultKey(key);

@@ -8,8 +8,8 @@ import java.util.Collection;
  *
  * <p>A suspension visits every result that depends on the link, at every level, and its resumption
  * does so again. With large caches, that work saturates the hosts just when the new leaders need
- * them, and it preserves few hits, because most results depend on many keys. A lapse and its end cost
- * one frame per link. See journal/failover-without-suspension.md.
+ * them, and it preserves few hits, because most results depend on many keys. A lapse and its end
+ * cost one frame per link. See journal/failover-without-suspension.md.
  */
 final class ShardOutages {
   static final int DEFAULT_MIN_ENTRY_COUNT = 4096;
@@ -21,8 +21,8 @@ final class ShardOutages {
 
   /**
    * Returns whether the overdue store links among {@code links} have at least {@code minEntryCount}
-   * entries. If no other shard answers either, the fault is probably this holder's own, and must not
-   * stop all hits of its callers.
+   * entries. If no other shard answers either, the fault is probably this holder's own, and must
+   * not stop all hits of its callers.
    */
   static boolean prefersLapse(Collection<HolderLink> links, int minEntryCount) {
     long overdueEntryCount = 0;
