@@ -17,5 +17,5 @@ if [[ ! -e $directory ]]; then
 fi
 # The excluded classes use parts of the product that differ between the builds.
 find "$root/$service_path" -name '*.java' ! -name CpuWork.java ! -name TrustedCalls.java ! -name TtlCache.java \
-  -exec cp -t "$directory/$service_path" {} +
+  ! -name 'Postgres*' -exec cp -t "$directory/$service_path" {} +
 patch --directory "$directory" --strip 1 --forward --quiet <"$root/benchmarks/scripts/baseline-codec.patch"

@@ -1,6 +1,7 @@
 package dev.pulsecache.bench;
 
 import dev.pulsecache.bench.cluster.ServerBuild;
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.fault.RandomFaults;
 import dev.pulsecache.bench.goodput.OverloadExperiment;
@@ -104,6 +105,9 @@ public final class BenchCommand implements Callable<Integer> {
     WorkloadDeployment deployment = trafficOptions.createDeployment();
     Workload workload = deployment.workloadFile().workload();
     checkOptions(workload);
+    if (serverBuildDirectory != null && deployment.store() != StoreKind.BUILTIN) {
+      throw new InvalidInputException("--server-build excludes --store " + deployment.store());
+    }
     BenchReport baseline = baselineFile == null ? null : readBaseline(baselineFile, deployment);
     BenchRun.Setup setup =
         machineOptions.createSetup(
@@ -185,12 +189,18 @@ public final class BenchCommand implements Callable<Integer> {
             workload.name(),
             BenchmarkMode.OFF.toString(),
             deployment.codec().toString(),
+            deployment.store().toString(),
             workload.scale());
     List<Object> actual =
-        Arrays.asList(baseline.workload(), baseline.mode(), baseline.codec(), baseline.scale());
+        Arrays.asList(
+            baseline.workload(),
+            baseline.mode(),
+            baseline.codec(),
+            baseline.store(),
+            baseline.scale());
     if (!actual.equals(expected)) {
       throw new InvalidInputException(
-          "%s: expected workload, mode, codec and scale %s, found %s"
+          "%s: expected workload, mode, codec, store and scale %s, found %s"
               .formatted(file, expected, actual));
     }
     return baseline;

@@ -9,6 +9,7 @@ import dev.pulsecache.bench.cluster.RowLoader;
 import dev.pulsecache.bench.cluster.ServerBuild;
 import dev.pulsecache.bench.cluster.UsageLog;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.database.WorkloadDatabase;
 import dev.pulsecache.bench.fault.FaultInjector;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.goodput.ConstantLoadProber;
@@ -32,6 +33,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -100,13 +102,16 @@ record BenchRun(
   }
 
   private void recordRun(@Nullable BenchReport baseline) throws IOException, InterruptedException {
-    setup.progressLog.accept("starting the cluster");
-    try (BenchCluster servers = startServers();
+    try (WorkloadDatabase database = startDatabase();
+        BenchCluster servers = startServers(database);
         var history = new HistoryWriter(directory.path.resolve(HISTORY_FILE))) {
+      servers.setDatabase(database);
       CpuLayout.setOwnAffinity(setup.cpus.getGeneratorCpus());
       try (var inspector = new ClusterInspector(servers::getConfig)) {
         inspector.waitForPreferredLeaders(setup.progressLog);
-        new RowLoader(workload, servers.getConfig(), inspector).loadRows(setup.progressLog);
+        if (database == null) {
+          new RowLoader(workload, servers.getConfig(), inspector).loadRows(setup.progressLog);
+        }
       }
       driveCluster(servers, history)
           .createReport(baseline)
@@ -116,7 +121,22 @@ record BenchRun(
     }
   }
 
-  private BenchCluster startServers() throws IOException, InterruptedException {
+  /** Returns null for the built-in store. */
+  private @Nullable WorkloadDatabase startDatabase() throws IOException, InterruptedException {
+    WorkloadDatabase database =
+        setup.deployment.createDatabase(
+            setup.cpus.getServerCpuList(), !workload.faults().isEmpty());
+    if (database != null) {
+      directory.runBeforeClose(database::close);
+      setup.progressLog.accept("starting and loading PostgreSQL");
+      database.startServers(setup.deployment.isTracked());
+    }
+    return database;
+  }
+
+  private BenchCluster startServers(@Nullable WorkloadDatabase database)
+      throws IOException, InterruptedException {
+    setup.progressLog.accept("starting the cluster");
     var collectorLog = new CollectorLog(directory.path.resolve("collector-logs"));
     String cpuList = setup.cpus.getServerCpuList();
     if (setup.serverBuild != null) {
@@ -128,7 +148,8 @@ record BenchRun(
     boolean hasFaults = !randomFaults.isEmpty() || !workload.faults().isEmpty();
     return BenchCluster.startProcesses(
         directory.isTemporary ? null : directory.path,
-        setup.deployment.createClusterFile(directory.path),
+        setup.deployment.createClusterFile(
+            directory.path, database == null ? null : database.getUrl()),
         setup.deployment.createLaunchOptions(hasFaults).withCpuList(cpuList),
         collectorLog);
   }
@@ -178,8 +199,7 @@ record BenchRun(
       if (generator.getStatistics().getWindow(0, endS + 1).getErrorShare() > 0) {
         finalState.recordLoggedPuts(inspector, servers.getConfig(), clock);
       }
-      finalState.recordFinalRows(inspector, setup.deployment.codec());
-      failures.addAll(new RowLoader(workload, servers.getConfig(), inspector).verifyRowCount());
+      failures.addAll(recordFinalRows(finalState, servers, inspector));
       failures.addAll(FaultOutcome.describeFailures(faults));
       failures.addAll(servers.describeExitedProcesses());
       servers.findOutOfMemoryIds().stream()
@@ -189,6 +209,7 @@ record BenchRun(
           workload,
           setup.deployment.mode(),
           setup.deployment.codec(),
+          setup.deployment.store(),
           setup.balancing,
           processCount,
           setup.cpus.serverCoreCount(),
@@ -201,6 +222,18 @@ record BenchRun(
           List.of(),
           failures);
     }
+  }
+
+  /** Returns a failure if a loaded row is missing. */
+  private List<String> recordFinalRows(
+      FinalStateRecorder finalState, BenchCluster servers, ClusterInspector inspector)
+      throws IOException, InterruptedException {
+    Optional<WorkloadDatabase> database = servers.findDatabase();
+    if (database.isPresent()) {
+      return database.get().readChangedRows(finalState::recordRow);
+    }
+    finalState.recordFinalRows(inspector, setup.deployment.codec());
+    return new RowLoader(workload, servers.getConfig(), inspector).verifyRowCount();
   }
 
   private static ClusterSampler startSampler(

@@ -112,12 +112,14 @@ public final class FinalStateRecorder {
       throws IOException, InterruptedException {
     var schema = new WorkloadSchema(workload, codec);
     inspector.readRows(
-        row -> {
-          Event event = schema.decodeRow(row.key(), Objects.requireNonNull(row.value()));
-          synchronized (recorder) {
-            recorder.recordEvent(event);
-          }
-        });
+        row -> recordRow(schema.decodeRow(row.key(), Objects.requireNonNull(row.value()))));
+  }
+
+  /** Thread-safe. */
+  void recordRow(Event.FinalRow row) {
+    synchronized (recorder) {
+      recorder.recordEvent(row);
+    }
   }
 
   private static Event.Reply sendUntilAnswered(LoadGenerator generator, Invocation read)

@@ -1,13 +1,18 @@
 package dev.pulsecache.bench;
 
 import dev.pulsecache.bench.cluster.CpuLayout;
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.database.DetachedDatabase;
+import dev.pulsecache.bench.database.WorkloadDatabase;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.service.WorkloadCodec;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LaunchOptions;
 import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.workload.Fault;
 import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.Workload;
 import dev.pulsecache.workload.WorkloadFile;
 import java.io.IOException;
@@ -35,6 +40,13 @@ public final class WorkloadOptions {
       description =
           "default: typed records in the JSON codec that users get. padding: bytes that nothing parses.")
   WorkloadCodec codec = WorkloadCodec.DEFAULT;
+
+  @Option(
+      names = "--store",
+      paramLabel = "STORE",
+      description =
+          "Where the tables are: builtin (default), or postgres in a temporary directory.")
+  StoreKind store = StoreKind.BUILTIN;
 
   @Option(
       names = "--scale",
@@ -90,13 +102,32 @@ public final class WorkloadOptions {
       throws IOException, InterruptedException {
     WorkloadDeployment deployment = createDeployment(workloadFiles, 1, null, null);
     LaunchOptions options = deployment.createLaunchOptions(false);
+    CpuLayout cpus = CpuLayout.create(null).withoutGenerator();
     if (!deployment.getZones().isEmpty()) {
-      CpuLayout cpus = CpuLayout.create(null).withoutGenerator();
       cpus.checkZones(deployment.getZones());
       options = options.withCpuList(cpus.getServerCpuList());
     }
-    return LocalCluster.startDetached(
-        stateDirectory, deployment.createClusterFile(stateDirectory), options);
+    var detachedDatabase = new DetachedDatabase(stateDirectory);
+    detachedDatabase.checkAbsent();
+    WorkloadDatabase database =
+        deployment.createDatabase(cpus.getServerCpuList(), /* acceptsFaults= */ false);
+    if (database == null) {
+      return LocalCluster.startDetached(
+          stateDirectory, deployment.createClusterFile(stateDirectory), options);
+    }
+    try {
+      database.startServers(deployment.isTracked());
+      LocalCluster cluster =
+          LocalCluster.startDetached(
+              stateDirectory,
+              deployment.createClusterFile(stateDirectory, database.getUrl()),
+              options);
+      detachedDatabase.saveServer(database.getPrimary());
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
   }
 
   WorkloadDeployment createDeployment(
@@ -118,18 +149,44 @@ public final class WorkloadOptions {
                 durationS,
                 warmupS,
                 zoneSettings.getZones().getCount()));
+    checkStore(file.workload(), zoneSettings);
     int instanceCount =
         file.workload().services().stream().mapToInt(Workload.Service::instanceCount).sum();
     return new WorkloadDeployment(
         file,
         mode,
         codec,
+        store,
         Objects.requireNonNullElse(shardCount, Math.ceilDiv(instanceCount, INSTANCES_PER_SHARD)),
         replicaCount == null
             ? zoneSettings.baseFile()
             : zoneSettings.baseFile().withField("store", Map.of("replicas", replicaCount)),
         zoneSettings.roundTrip(),
         List.copyOf(jvmOptions));
+  }
+
+  private void checkStore(Workload workload, ZoneSettings zoneSettings) {
+    if (store == StoreKind.BUILTIN) {
+      if (workload.faults().stream().anyMatch(fault -> fault.target() instanceof Fault.Database)) {
+        throw new InvalidInputException(
+            "--store: expected postgres, because a fault has the target database, found builtin");
+      }
+      return;
+    }
+    if (mode.isUnsafe()) {
+      throw new InvalidInputException(
+          "--mode: expected strict or off with --store postgres, found " + mode);
+    }
+    if (!zoneSettings.getZones().isEmpty()) {
+      throw new InvalidInputException("--store postgres excludes zones");
+    }
+    for (TableSpec table : workload.tables()) {
+      if (table.keyNames().isEmpty()) {
+        throw new InvalidInputException(
+            "tables.%s.key: expected at least one part with --store postgres"
+                .formatted(table.name()));
+      }
+    }
   }
 
   /** Rejects a {@code value} of {@code option} outside {@code [min, max]}. */

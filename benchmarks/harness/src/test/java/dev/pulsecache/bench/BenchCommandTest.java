@@ -1,9 +1,12 @@
 package dev.pulsecache.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
+import dev.pulsecache.postgres.local.LocalPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +104,27 @@ class BenchCommandTest {
         .hasSize(11)
         .allMatch(fault -> fault.injected() == (fault.atS() < 8));
     assertThat(report.check().repliesChecked()).isEqualTo(report.check().repliesReceived());
+  }
+
+  @Test
+  void postgresAnswersCorrectlyAcrossAFailover() throws IOException {
+    assumeTrue(LocalPostgres.isInstalled() || "true".equals(System.getenv("CI")));
+    Path overlay =
+        Files.writeString(
+            directory.resolve("postgres.yaml"),
+            """
+            duration_s: 9
+            stored_rows: {counter: [12000]}
+            faults: [{at_s: 6, action: failover, duration_s: 1, target: {type: database}}]
+            """);
+
+    BenchReport report = runBenchmark(0, overlay.toString(), "--store=postgres");
+
+    assertThat(report.store()).isEqualTo("postgres");
+    assertThat(report.faults()).singleElement().matches(FaultOutcome::injected);
+    assertThat(report.check().repliesChecked()).isEqualTo(report.check().repliesReceived());
+    assertThat(report.cpuCoresByProcess().get("postgres 0")).isPositive();
+    assertThat(report.timeline()).anyMatch(second -> second.maxDependencyEdges() > 0);
   }
 
   @Test

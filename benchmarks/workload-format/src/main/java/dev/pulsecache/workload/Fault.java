@@ -46,6 +46,9 @@ public record Fault(
   /** SIGKILL of a store replica, which starts again with an empty data directory. */
   public record DiskLoss() implements Action {}
 
+  /** A crash of the {@link Database}'s primary, which returns as the standby of its successor. */
+  public record Failover() implements Action {}
+
   /** SIGSTOP, then SIGCONT. */
   public record Pause() implements Action {}
 
@@ -117,6 +120,9 @@ public record Fault(
       return config.getProcesses().stream().filter(process -> name.equals(process.zone())).toList();
     }
   }
+
+  /** The primary of the PostgreSQL database that holds the tables. */
+  public record Database() implements Target {}
 
   /** Every cached result, dropped at once. */
   public record AllCaches() implements Target {}

@@ -20,7 +20,8 @@ record FaultDecoder(
     CLOCK_STEP,
     ROLLING_RESTART,
     RESIZE,
-    DISK_LOSS
+    DISK_LOSS,
+    FAILOVER
   }
 
   private enum TargetType {
@@ -30,7 +31,8 @@ record FaultDecoder(
     ROW_LEADER,
     STORE_REPLICA,
     HOSTS,
-    ZONE
+    ZONE,
+    DATABASE
   }
 
   private enum Direction {
@@ -46,6 +48,7 @@ record FaultDecoder(
     }
     Fault.Target target = decodeTarget(node.get("target").require());
     checkZoneRules(node, action, target);
+    checkDatabaseRules(node, action, target);
     return new Fault(
         node.get("at_s").asDouble(0, Workload.MAX_DURATION_S),
         duration.isPresent()
@@ -69,6 +72,20 @@ record FaultDecoder(
       node.get("action")
           .reportError(
               "expected crash, pause, partition, delay or clock_step, because the target is a zone");
+    }
+  }
+
+  private static void checkDatabaseRules(YamlNode node, Fault.Action action, Fault.Target target) {
+    boolean isDatabase = target instanceof Fault.Database;
+    if (action instanceof Fault.Failover) {
+      if (!isDatabase) {
+        node.get("target")
+            .get("type")
+            .reportError("expected database, because the action is failover");
+      }
+    } else if (isDatabase && !(action instanceof Fault.Crash)) {
+      node.get("action")
+          .reportError("expected crash or failover, because the target is the database");
     }
   }
 
@@ -96,6 +113,7 @@ record FaultDecoder(
     return switch (node.get("action").asEnum(ActionType.class)) {
       case CRASH -> new Fault.Crash();
       case DISK_LOSS -> new Fault.DiskLoss();
+      case FAILOVER -> new Fault.Failover();
       case PAUSE -> new Fault.Pause();
       case PARTITION ->
           new Fault.Partition(
@@ -125,6 +143,7 @@ record FaultDecoder(
               node.get("services").isPresent()
                   ? node.get("services").asList(this::decodeServiceName)
                   : List.copyOf(services.keySet()));
+      case DATABASE -> new Fault.Database();
       case HOSTS -> new Fault.Hosts(node.get("share").asDouble(1e-6, 1));
       case ZONE -> new Fault.Zone(decodeIndex(node.get("index")));
       case ROW_LEADER -> decodeRowLeader(node.get("table"), node.get("key"));

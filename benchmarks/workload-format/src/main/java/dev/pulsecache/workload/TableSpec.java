@@ -27,4 +27,9 @@ public record TableSpec(
     bindings.setArguments(key);
     return init.evaluate(bindings);
   }
+
+  /** Returns whether a row is one of {@code storedKeys}, and still as it was loaded. */
+  public boolean isUnchangedStoredRow(ListValue key, long version, Value value) {
+    return version == 0 && storedKeys.containsKey(key) && value.equals(computeInitialValue(key));
+  }
 }

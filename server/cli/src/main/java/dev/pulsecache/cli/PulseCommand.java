@@ -31,7 +31,6 @@ public final class PulseCommand {
           StatusCommand.class,
           StartCommand.class,
           StopCommand.class,
-          DownCommand.class,
           ZoneCommand.class,
           RunCommand.class,
           CacheCommand.class,
@@ -45,13 +44,17 @@ public final class PulseCommand {
   private PulseCommand() {}
 
   public static void main(String[] arguments) {
-    runMain(arguments, new UpCommand(), new ValidateCommand());
+    runMain(arguments, new UpCommand(), new DownCommand(), new ValidateCommand());
   }
 
   /** Runs the command with further subcommands, and exits the JVM. */
   public static void runMain(
-      String[] arguments, UpCommand up, ValidateCommand validate, Object... others) {
-    var commandLine = new CommandLine(new PulseCommand()).addSubcommand(up);
+      String[] arguments,
+      UpCommand up,
+      DownCommand down,
+      ValidateCommand validate,
+      Object... others) {
+    var commandLine = new CommandLine(new PulseCommand()).addSubcommand(up).addSubcommand(down);
     SUBCOMMANDS.forEach(commandLine::addSubcommand);
     commandLine.addSubcommand(validate);
     Arrays.stream(others).forEach(commandLine::addSubcommand);

@@ -1,6 +1,7 @@
 package dev.pulsecache.scale;
 
 import dev.pulsecache.bench.fault.FaultOutcome;
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.inmemory.InMemoryProcess;
@@ -138,7 +139,7 @@ final class FaultSchedule {
         process.stepWallClock(offsetMs);
         yield () -> process.stepWallClock(-offsetMs);
       }
-      case Fault.RollingRestart _, Fault.Resize _ ->
+      case Fault.RollingRestart _, Fault.Resize _, Fault.Failover _ ->
           throw new IllegalArgumentException(action + " does not apply to one process");
     };
   }
@@ -202,6 +203,9 @@ final class FaultSchedule {
           findNodes(hosts.selectProcesses(cluster.getConfig().getProcesses()));
       case Fault.Zone zone -> findNodes(zone.selectProcesses(cluster.getConfig()));
       case Fault.AllCaches _ -> List.of();
+      case Fault.Database _ ->
+          throw new InvalidInputException(
+              "the fault target database needs pulse bench --store postgres");
     };
   }
 }

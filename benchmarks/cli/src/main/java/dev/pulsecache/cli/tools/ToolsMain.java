@@ -16,6 +16,7 @@ public final class ToolsMain {
     PulseCommand.runMain(
         arguments,
         new WorkloadUpCommand(),
+        new WorkloadDownCommand(),
         new WorkloadValidateCommand(),
         new DemoCommand(),
         new BenchCommand(),

@@ -1,6 +1,7 @@
 package dev.pulsecache.cli.tools;
 
 import dev.pulsecache.bench.WorkloadOptions;
+import dev.pulsecache.bench.database.DetachedDatabase;
 import dev.pulsecache.cli.UpCommand;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LocalCluster;
@@ -35,6 +36,7 @@ final class WorkloadUpCommand extends UpCommand {
         throw new InvalidInputException(
             "--mode, --scale and the other workload options need --workload");
       }
+      new DetachedDatabase(stateDirectory).startServer();
       return super.startCluster(stateDirectory);
     }
     if (hasClusterOptions()) {

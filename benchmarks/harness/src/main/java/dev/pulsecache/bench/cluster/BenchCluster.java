@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.cluster;
 
+import dev.pulsecache.bench.database.WorkloadDatabase;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.ProcessConfig;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ public final class BenchCluster implements AutoCloseable {
   private final CollectorLog collectorLog;
   private final List<String> hosts;
   private final Runnable termination;
+  private @Nullable WorkloadDatabase database;
 
   BenchCluster(
       LocalCluster launcher, CollectorLog collectorLog, List<String> hosts, Runnable termination) {
@@ -48,6 +51,16 @@ public final class BenchCluster implements AutoCloseable {
     LocalCluster launcher =
         LocalCluster.startOwned(stateDirectory, file, options.withJvmOptions(jvmOptions));
     return new BenchCluster(launcher, collectorLog, options.hosts(), launcher::close);
+  }
+
+  /** Includes {@code database} in samples and faults. The caller closes it. */
+  public void setDatabase(@Nullable WorkloadDatabase database) {
+    this.database = database;
+  }
+
+  /** Returns empty if the tables are in the built-in store. */
+  public Optional<WorkloadDatabase> findDatabase() {
+    return Optional.ofNullable(database);
   }
 
   public LocalCluster getLauncher() {

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.cluster;
 
+import dev.pulsecache.bench.database.WorkloadDatabase;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.process.BenchRoutes;
 import dev.pulsecache.bench.process.Metric;
@@ -66,11 +67,25 @@ public final class ClusterSampler implements AutoCloseable {
           clock.sleepUntil(timeS + samples.size() * Math.min(SPACING_S, MAX_ROUND_S / pids.size()));
           samples.add(sampleProcess(entry.getKey(), entry.getValue()));
         }
+        servers.findDatabase().ifPresent(database -> samples.addAll(sampleDatabase(database)));
         listener.handleSamples(timeS++, samples.stream().map(CompletableFuture::join).toList());
       }
     } catch (InterruptedException _) {
       // Closed.
     }
+  }
+
+  private List<CompletableFuture<Sample>> sampleDatabase(WorkloadDatabase database) {
+    return database.readCpuTimes().stream()
+        .map(
+            time ->
+                new Sample(
+                    time.serverId(),
+                    time.pid(),
+                    clock.getTimeNs(),
+                    Map.of(Metric.CPU_TIME_NS, time.cpuTimeNs())))
+        .map(CompletableFuture::completedFuture)
+        .toList();
   }
 
   private CompletableFuture<Sample> sampleProcess(ProcessConfig process, long pid) {

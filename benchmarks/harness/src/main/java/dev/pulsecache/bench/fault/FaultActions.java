@@ -2,6 +2,7 @@ package dev.pulsecache.bench.fault;
 
 import dev.pulsecache.bench.cluster.BenchCluster;
 import dev.pulsecache.bench.cluster.ClusterInspector;
+import dev.pulsecache.bench.database.WorkloadDatabase;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.process.BenchRoutes;
 import dev.pulsecache.bench.process.FaultEffect;
@@ -56,6 +57,17 @@ record FaultActions(Workload workload, BenchCluster servers, ClusterInspector in
       return Undo.NOTHING;
     }
     return switch (fault.action()) {
+      case Fault.Crash _ when fault.target() instanceof Fault.Database -> {
+        WorkloadDatabase database = servers.findDatabase().orElseThrow();
+        database.crashPrimary();
+        yield database::restartPrimary;
+      }
+      case Fault.Failover _ -> {
+        WorkloadDatabase database = servers.findDatabase().orElseThrow();
+        database.crashPrimary();
+        database.promoteStandby();
+        yield database::rebuildStandby;
+      }
       case Fault.Crash _ when fault.target() instanceof Fault.Zone -> crashAtOnce(targets);
       case Fault.Partition _ when fault.target() instanceof Fault.Zone(int index) ->
           applyEffect(

@@ -97,7 +97,8 @@ public final class FaultInjector implements AutoCloseable {
     Set<String> resources = Set.of();
     try {
       List<ProcessConfig> targets = faultTargets.resolveTargets(fault);
-      if (targets.stream().noneMatch(servers::isLocal)) {
+      if (!(fault.target() instanceof Fault.Database)
+          && targets.stream().noneMatch(servers::isLocal)) {
         return Optional.empty();
       }
       clock.sleepUntil(fault.atS());
@@ -121,6 +122,7 @@ public final class FaultInjector implements AutoCloseable {
         switch (fault.target()) {
           case Fault.AllCaches _ -> FaultOutcome.ALL_CACHES;
           case Fault.Zone(int index) -> List.of(servers.getConfig().zones().names().get(index));
+          case Fault.Database _ -> List.of(servers.findDatabase().orElseThrow().getPrimaryId());
           default -> targets.stream().filter(servers::isLocal).map(ProcessConfig::id).toList();
         };
     double startS = clock.getTimeS();

@@ -59,6 +59,7 @@ record FaultTargets(Workload workload, BenchCluster servers, ClusterInspector in
               .toList();
       case Fault.Hosts hosts -> hosts.selectProcesses(servers.getConfig().getProcesses());
       case Fault.Zone zone -> zone.selectProcesses(servers.getConfig());
+      case Fault.Database _ -> List.of();
       case Fault.AllCaches _ ->
           servers.getConfig().getProcesses().stream()
               .filter(InstanceConfig.class::isInstance)

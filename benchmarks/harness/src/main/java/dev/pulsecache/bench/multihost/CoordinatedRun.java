@@ -4,6 +4,7 @@ import dev.pulsecache.bench.FinalStateRecorder;
 import dev.pulsecache.bench.RunHistories;
 import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.cluster.RowLoader;
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.RunClock;
@@ -180,6 +181,7 @@ final class CoordinatedRun {
                 workload,
                 plan.mode(),
                 plan.codec(),
+                StoreKind.BUILTIN,
                 plan.balancing(),
                 config.getProcesses().size(),
                 plan.serverCoreCount(),

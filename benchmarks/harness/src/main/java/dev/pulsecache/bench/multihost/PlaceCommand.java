@@ -2,6 +2,7 @@ package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.TrafficOptions;
 import dev.pulsecache.bench.WorkloadOptions;
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.placement.LoadEstimate;
 import dev.pulsecache.bench.placement.Placement;
@@ -98,6 +99,10 @@ final class PlaceCommand implements Callable<Integer> {
     WorkloadDeployment deployment = trafficOptions.createDeployment();
     Workload workload = deployment.workloadFile().workload();
     WorkloadOptions.checkRange("--warmup", workload.warmupS(), 0, workload.durationS() - 1);
+    if (deployment.store() != StoreKind.BUILTIN) {
+      throw new InvalidInputException(
+          "--store " + deployment.store() + " needs a run on one machine");
+    }
     if (workload.faults().stream().anyMatch(fault -> fault.action() instanceof Fault.Resize)) {
       throw new InvalidInputException(
           "workload " + workload.name() + ": the fault action resize needs a run on one machine");

@@ -91,9 +91,7 @@ public final class RowRoutes {
   }
 
   private static boolean isUnchanged(Event.FinalRow row) {
-    return row.version() == 0
-        && isLoaded(row)
-        && row.value().equals(getTable(row).computeInitialValue(row.row().key()));
+    return getTable(row).isUnchangedStoredRow(row.row().key(), row.version(), row.value());
   }
 
   private static TableSpec getTable(Event.FinalRow row) {

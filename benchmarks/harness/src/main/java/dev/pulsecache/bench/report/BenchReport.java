@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.service.WorkloadCodec;
@@ -38,6 +39,7 @@ public record BenchReport(
     String workload,
     String mode,
     String codec,
+    String store,
     String balancer,
     double scale,
     int processCount,
@@ -68,9 +70,10 @@ public record BenchReport(
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
-  /** Reports of earlier versions lack {@code codec}. Their services exchanged padding. */
+  /** Reports of earlier versions lack {@code codec} and {@code store}. */
   public BenchReport {
     codec = Objects.requireNonNullElse(codec, WorkloadCodec.PADDING.toString());
+    store = Objects.requireNonNullElse(store, StoreKind.BUILTIN.toString());
   }
 
   public static BenchReport readJson(Path file) {
@@ -189,6 +192,7 @@ public record BenchReport(
         workload,
         mode,
         codec,
+        store,
         balancer,
         scale,
         processCount,

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.report;
 
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.ObjectiveStatistics;
@@ -29,6 +30,7 @@ public record RunRecord(
     Workload workload,
     BenchmarkMode mode,
     WorkloadCodec codec,
+    StoreKind store,
     Balancing balancing,
     int processCount,
     int serverCoreCount,
@@ -62,6 +64,7 @@ public record RunRecord(
         workload.name(),
         mode.toString(),
         codec.toString(),
+        store.toString(),
         balancing.toString(),
         workload.scale(),
         processCount,

@@ -2,6 +2,7 @@ package dev.pulsecache.bench.report;
 
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
+import dev.pulsecache.bench.cluster.StoreKind;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.Balancing;
 import java.math.BigDecimal;
@@ -370,14 +371,15 @@ public final class TextReport {
     rows.add(new Row(label, String.format(Locale.ROOT, format, arguments)));
   }
 
-  /** Returns the mode, the balancer unless it is the default, and the codec. */
+  /** Returns the mode, the codec, and the balancer and the store unless they are the defaults. */
   static String describeMode(BenchReport report) {
     return report.mode()
         + (report.balancer() == null || Balancing.RANDOM.toString().equals(report.balancer())
             ? ""
             : " with " + report.balancer())
         + ", codec "
-        + report.codec();
+        + report.codec()
+        + (StoreKind.BUILTIN.toString().equals(report.store()) ? "" : ", store " + report.store());
   }
 
   private static String formatHighest(Map<String, Double> values) {

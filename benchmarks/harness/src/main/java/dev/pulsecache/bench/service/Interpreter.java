@@ -1,7 +1,6 @@
 package dev.pulsecache.bench.service;
 
 import dev.pulsecache.api.CallFuture;
-import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.WriteContext;
@@ -33,6 +32,7 @@ final class Interpreter {
   private record Response(WorkloadEndpoint<?, ?> callee, Object message, CallResult result) {}
 
   private final WorkloadSchema schema;
+  private final RowStore rows;
   private final EndpointSpec endpoint;
   private final ReadContext context;
   private final HandlerEnvironment environment;
@@ -47,6 +47,7 @@ final class Interpreter {
 
   Interpreter(
       WorkloadSchema schema,
+      RowStore rows,
       EndpointSpec endpoint,
       ReadContext context,
       HandlerEnvironment environment,
@@ -54,6 +55,7 @@ final class Interpreter {
     this.ttlCache = ttlCache;
     this.environment = environment;
     this.schema = schema;
+    this.rows = rows;
     this.endpoint = endpoint;
     this.context = context;
     this.bindings = new Bindings(endpoint.slotCount(), () -> Witness.toRandomValue(drawRandom()));
@@ -127,7 +129,7 @@ final class Interpreter {
     if (action instanceof Step.Call call) {
       return startCall(schema.getEndpoint(call.endpoint()), call);
     } else if (action instanceof Step.Get get) {
-      return startGet(schema.getTable(get.table()), get);
+      return startGet(get);
     } else if (action instanceof Step.Put put) {
       return startPut(put);
     } else if (action instanceof Step.Parallel(List<Step> steps)) {
@@ -162,17 +164,10 @@ final class Interpreter {
             () -> context.callAsync(callee, request));
   }
 
-  private <V> Operation startGet(WorkloadTable<V> table, Step.Get get) {
-    Key<V> key = table.getKey(Expression.evaluateAll(get.key(), bindings));
-    var row =
-        ttlCache == null
-            ? context.getStore().getAsync(key)
-            : ttlCache.startRead(
-                context, key, get.table().valueBytes(), () -> context.getStore().getAsync(key));
-    return new Remote(
-        () ->
-            new CallResult(
-                table.rowFormat.readValue(row.join().orElseThrow()).value(), Witness.EMPTY));
+  private Operation startGet(Step.Get get) {
+    CallFuture<Value> value =
+        rows.startGet(context, get.table(), Expression.evaluateAll(get.key(), bindings));
+    return new Remote(() -> new CallResult(value.join(), Witness.EMPTY));
   }
 
   private Operation startPut(Step.Put put) {
@@ -180,7 +175,9 @@ final class Interpreter {
     PutFunction<?, ?, ?> update = schema.getPutFunction(put);
     long randomSeed = update.usesRandom ? drawRandom() : 0;
     var putListener = environment.startPut();
-    var future = update.startUpdate((WriteContext) context, key, bindings, randomSeed);
+    var future =
+        rows.startPut(
+            (WriteContext) context, update, key, update.createArgument(bindings, randomSeed));
     return new Remote(
         () -> {
           PutFunction.Change change = future.join();

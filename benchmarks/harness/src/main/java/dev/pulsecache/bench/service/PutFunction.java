@@ -6,6 +6,7 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.Step;
+import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.expression.Bindings;
 import dev.pulsecache.workload.expression.Expression;
 import dev.pulsecache.workload.expression.ListValue;
@@ -63,28 +64,38 @@ final class PutFunction<V, A, R> {
             name, table.table, argumentFormat.codec(), changeFormat.codec(), this::applyPut);
   }
 
-  CallFuture<Change> startUpdate(
-      WriteContext context, ListValue key, Bindings bindings, long randomSeed) {
-    var variables = new Value[capturedSlots.length];
-    Arrays.setAll(variables, index -> bindings.get(capturedSlots[index]));
-    A argument = argumentFormat.createMessage(new Argument(ListValue.of(variables), randomSeed));
-    CallFuture<R> future = context.getStore().updateAsync(table.getKey(key), function, argument);
-    return () -> changeFormat.readValue(future.join());
+  TableSpec getTableSpec() {
+    return put.table();
   }
 
-  private Update<V, R> applyPut(Optional<V> currentRow, A message) {
-    Argument argument = argumentFormat.readValue(message);
-    StoredRow oldRow = table.rowFormat.readValue(currentRow.orElseThrow());
+  Argument createArgument(Bindings bindings, long randomSeed) {
+    var variables = new Value[capturedSlots.length];
+    Arrays.setAll(variables, index -> bindings.get(capturedSlots[index]));
+    return new Argument(ListValue.of(variables), randomSeed);
+  }
+
+  Value computeValue(Argument argument, Value oldValue) {
     var bindings = new Bindings(slotCount, Witness.createPutRandomSource(argument.randomSeed()));
     for (int index = 0; index < capturedSlots.length; index++) {
       bindings.set(capturedSlots[index], argument.variables().get(index));
     }
-    bindings.set(put.oldSlot(), oldRow.value());
-    Value newValue = put.value().evaluate(bindings);
-    V newRow =
-        newValue.equals(oldRow.value())
-            ? currentRow.orElseThrow()
-            : table.rowFormat.createMessage(new StoredRow(oldRow.version() + 1, newValue));
-    return new Update<>(newRow, changeFormat.createMessage(new Change(oldRow, newValue)));
+    bindings.set(put.oldSlot(), oldValue);
+    return put.value().evaluate(bindings);
+  }
+
+  /** Runs the function in the built-in store. */
+  CallFuture<Change> startUpdate(WriteContext context, ListValue key, Argument argument) {
+    A message = argumentFormat.createMessage(argument);
+    CallFuture<R> future = context.getStore().updateAsync(table.getKey(key), function, message);
+    return () -> changeFormat.readValue(future.join());
+  }
+
+  private Update<V, R> applyPut(Optional<V> currentRow, A message) {
+    StoredRow oldRow = table.rowFormat.readValue(currentRow.orElseThrow());
+    Value newValue = computeValue(argumentFormat.readValue(message), oldRow.value());
+    StoredRow newRow = oldRow.withValue(newValue);
+    return new Update<>(
+        newRow.equals(oldRow) ? currentRow.orElseThrow() : table.rowFormat.createMessage(newRow),
+        changeFormat.createMessage(new Change(oldRow, newValue)));
   }
 }

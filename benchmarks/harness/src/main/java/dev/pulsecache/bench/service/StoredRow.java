@@ -14,6 +14,11 @@ record StoredRow(long version, Value value) {
     return new StoredRow(input.readLong(), input.readValue());
   }
 
+  /** Returns the row after a put of {@code newValue}. */
+  StoredRow withValue(Value newValue) {
+    return newValue.equals(value) ? this : new StoredRow(version + 1, newValue);
+  }
+
   void writeTo(ValueWriter output) {
     output.writeLong(version);
     output.writeValue(value);

@@ -87,7 +87,15 @@ final class ValueShapes {
 
   boolean hasIntegerArguments(EndpointSpec endpoint) {
     return IntStream.range(0, endpoint.argumentNames().size())
-        .allMatch(slot -> getShape(endpoint, slot).join(Shape.INTEGER) == Shape.INTEGER);
+        .allMatch(slot -> isInteger(endpoint, slot));
+  }
+
+  boolean hasIntegerKeyPart(TableSpec table, int partIndex) {
+    return isInteger(table, partIndex);
+  }
+
+  private boolean isInteger(Object owner, int slot) {
+    return getShape(owner, slot).join(Shape.INTEGER) == Shape.INTEGER;
   }
 
   /** An entry endpoint that no stream calls accepts any arguments. */

@@ -65,13 +65,18 @@ public final class WorkloadApplication implements Application {
   /** Registers the tables and handlers of {@code workload}, whose schema is {@code schema}. */
   public static void registerWorkload(
       Registry registry, Workload workload, WorkloadSchema schema, HandlerEnvironment environment) {
-    TrustedCalls.declareTrustedCalls(registry);
     for (TableSpec table : workload.tables()) {
       registerTable(registry, table, schema.getTable(table));
     }
     schema.getPutFunctions().forEach(put -> registry.addUpdateFunction(put.function));
-    for (EndpointSpec spec : workload.endpoints()) {
-      registerEndpoint(registry, schema, schema.getEndpoint(spec), environment);
+    registerEndpoints(registry, schema, new BuiltinRowStore(schema, ttlCache), environment);
+  }
+
+  static void registerEndpoints(
+      Registry registry, WorkloadSchema schema, RowStore rows, HandlerEnvironment environment) {
+    TrustedCalls.declareTrustedCalls(registry);
+    for (EndpointSpec spec : schema.getWorkload().endpoints()) {
+      registerEndpoint(registry, schema, rows, schema.getEndpoint(spec), environment);
     }
   }
 
@@ -86,21 +91,25 @@ public final class WorkloadApplication implements Application {
   private static <Q, R> void registerEndpoint(
       Registry registry,
       WorkloadSchema schema,
+      RowStore rows,
       WorkloadEndpoint<Q, R> endpoint,
       HandlerEnvironment environment) {
     switch (endpoint.endpoint) {
       case ReadEndpoint<Q, R> read ->
-          registry.addRead(read, createHandler(schema, endpoint, environment));
+          registry.addRead(read, createHandler(schema, rows, endpoint, environment));
       case WriteEndpoint<Q, R> write ->
-          registry.addWrite(write, createHandler(schema, endpoint, environment));
+          registry.addWrite(write, createHandler(schema, rows, endpoint, environment));
     }
   }
 
   private static <C extends ReadContext, Q, R> Handler<C, Q, R> createHandler(
-      WorkloadSchema schema, WorkloadEndpoint<Q, R> endpoint, HandlerEnvironment environment) {
+      WorkloadSchema schema,
+      RowStore rows,
+      WorkloadEndpoint<Q, R> endpoint,
+      HandlerEnvironment environment) {
     TtlCache cache = ttlCache;
     return (context, request) ->
-        new Interpreter(schema, endpoint.spec, context, environment, cache)
+        new Interpreter(schema, rows, endpoint.spec, context, environment, cache)
             .runHandler(endpoint, request);
   }
 }

@@ -32,6 +32,10 @@ final class WorkloadTable<V> {
     return store.putAsync(getKey(key), rowFormat.createMessage(row));
   }
 
+  byte[] encodeRow(StoredRow row) {
+    return table.getCodec().encode(rowFormat.createMessage(row));
+  }
+
   StoredRow decodeRow(byte[] bytes) {
     return rowFormat.readValue(table.getCodec().decode(bytes));
   }

@@ -86,7 +86,13 @@ class WorkloadApplicationTest {
   private static <Q, R> R runHandler(
       WorkloadSchema schema, WorkloadEndpoint<Q, R> endpoint, ReadContext context)
       throws InterruptedException {
-    return new Interpreter(schema, endpoint.spec, context, HandlerEnvironment.SYSTEM, null)
+    return new Interpreter(
+            schema,
+            new BuiltinRowStore(schema, null),
+            endpoint.spec,
+            context,
+            HandlerEnvironment.SYSTEM,
+            null)
         .runHandler(endpoint, endpoint.requestFormat.createMessage(createArguments(endpoint.spec)));
   }
 

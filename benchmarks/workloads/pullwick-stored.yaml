@@ -1,0 +1,28 @@
+# An overlay on pullwick-peak.yaml, for --store postgres: every row that a read can select exists, so
+# that no query is answered from an empty table.
+name: pullwick-stored
+stored_rows:
+  stock_level: [STORES, PRODUCTS]
+  base_price: [PRODUCTS]
+  store_price: [STORES, PRODUCTS]
+  campaign: [PRODUCTS]
+  description: [PRODUCTS]
+  image_set: [PRODUCTS]
+  allergen_list: [PRODUCTS]
+  rating: [PRODUCTS]
+  category_items: [CATEGORIES]
+  postings: [QUERIES]
+  ingredients: [RECIPES]
+  cart_items: [USERS]
+  login: [USERS]
+  customer: [USERS]
+  address: [USERS]
+  tier: [USERS]
+  voucher: [USERS]
+  recent_views: [USERS]
+  favorite_items: [USERS]
+  store_settings: [STORES]
+  flag: [1]
+  slot_count: [STORES, 6]
+  order_status: [ORDERS]
+  location: [COURIERS]
