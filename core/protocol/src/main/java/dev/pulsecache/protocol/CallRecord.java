@@ -27,6 +27,7 @@ sealed class CallRecord permits CachedResponse {
   @Nullable CallRecord previous;
   @Nullable CallRecord next;
   byte frequency;
+  boolean mayRepeatProbation = true;
 
   /** Whether the record is indexed, and its body counts against the budget. */
   boolean isStored;

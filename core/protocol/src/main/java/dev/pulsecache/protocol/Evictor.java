@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * they are requested again after eviction. A scan therefore evicts only its own responses. The
  * second condition matters at a grantor, which never sees the hits at its holders.
  *
- * <p>Results with an empty body, which an origin's are, skip probation until the budget is first
- * half full. The earliest ones are the most popular, yet their hits occur at holders, and probation
- * would evict them first and all at once.
+ * <p>Responses skip probation until the bookkeeping budget is first half full. The earliest ones
+ * are the most popular, yet their hits occur at holders, and probation would evict them first and
+ * all at once.
+ *
+ * <p>An entry precedes its dependents in the queue, and cannot be evicted before them. It therefore
+ * repeats its probation once. If it went to the main queue, that would turn over as fast as the
+ * probation queue, and lose the results that hit only at holders. See journal/holiday-capacity.md.
  */
 final class Evictor {
   private static final int PROMOTION_FREQUENCY = 2;
@@ -49,11 +53,25 @@ final class Evictor {
   void add(CallRecord response) {
     int hash = response.getKey().hashCode();
     boolean wasEvicted = evictionCount > 0 && ghosts[hash & (ghosts.length - 1)] == hash;
-    boolean isWarmingUp =
-        evictionCount == 0
-            && budget.dependencyBytes < budget.limits.dependencyBytes() / 2
-            && response.body().length == 0;
-    (wasEvicted || isWarmingUp ? main : probation).add(response);
+    if (wasEvicted || isWarmingUp()) {
+      addToMain(response);
+    } else {
+      probation.add(response);
+    }
+  }
+
+  /** Dropping a body revokes nothing, so only a shortage of bookkeeping needs this exception. */
+  private boolean isWarmingUp() {
+    double dependencyShare =
+        (double) budget.dependencyBytes / (double) budget.limits.dependencyBytes();
+    return evictionCount == 0
+        && dependencyShare < 0.5
+        && (double) budget.resultBytes <= dependencyShare * (double) budget.limits.resultBytes();
+  }
+
+  private void addToMain(CallRecord response) {
+    response.mayRepeatProbation = false;
+    main.add(response);
   }
 
   void addMetadataOnly(CallRecord result) {
@@ -102,6 +120,9 @@ final class Evictor {
         if (victim.body().length > 0) {
           victim.table.dropBody(victim);
         }
+      } else if (victim.mayRepeatProbation) {
+        victim.mayRepeatProbation = false;
+        probation.add(victim);
       } else {
         main.add(victim);
       }
@@ -121,7 +142,7 @@ final class Evictor {
       return oldest;
     }
     oldest.frequency = (byte) (isProbation ? 0 : oldest.frequency - 1);
-    main.add(oldest);
+    addToMain(oldest);
     return null;
   }
 

@@ -77,6 +77,16 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void scanOfNewRowsKeepsResultsThatHitOnlyAtHolders() {
+    var chain = new TestChain(new MemoryLimits(1 << 24, 1 << 20));
+    for (int report = 0; report < 20_000; report++) {
+      chain.call("report" + report, List.of("price" + report, "stock" + report), BODY);
+      assertThat(chain.isCachedAtGateway("report0")).as("after report %d", report).isTrue();
+    }
+    assertThat(chain.service.getStats().evictionCount()).isGreaterThan(50_000);
+  }
+
+  @Test
   void callLargerThanBudgetSucceedsUnsaved() {
     var chain = new TestChain(new MemoryLimits(1 << 20, 20_000));
     Outcome outcome = chain.call("report", selectRows(0, 400), BODY);
