@@ -36,10 +36,29 @@ Again, only the chosen options were built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Library | fabric8 8.0 on the JDK's HTTP client: 16 MB of jars, and the Jackson that the product already has | Its Vert.x and OkHttp transports would come before an application's own versions on the class path. The cost is that the JDK's transport does not await the answers to its pings, so a silently dropped watch is replaced only by the informer's own timer. |
+| Library | fabric8 8.0 on the JDK's HTTP client: 16 MB of jars, and the Jackson that the product already has | Its Vert.x and OkHttp transports would add Vert.x or Kotlin to every application that embeds the provider. The cost is that the JDK's transport does not await the answers to its pings, so a silently dropped watch is replaced only by the informer's own timer. |
 | Watches | One per service that an instance calls, and one for its own | One per process for all services. It would also know services that were never called, but every change of any pod would go to all 2,500 instances. |
 | State | A map that the informer's events fill, reported only between listings | The informer's store, which may be halfway through a listing and so lack running pods |
 | Own zone | From the instance's own endpoint, whenever that arrives | Waiting for it at the start, which needs a timeout. The same list gives the number of zones, which routing needs. |
 | Readiness | A pod joins when it is first ready, and leaves only with its endpoint | Following readiness both ways. A removal revokes results, a drain needs its links, and a node that loses the control plane turns its healthy pods unready. |
 | A terminating pod with a native sidecar | The sidecar sees its own endpoint terminate, and moves its callers | A `preStop` hook that signals the sidecar, which would then exit before its application |
 | Ids | Pod names of a Deployment | A StatefulSet has numbered ids, and so more even key shares, but cannot start a new pod before it stops an old one. |
+
+## The pod check under the real controllers
+
+`deploy/check-pods` now replaces only the kubelet. Its 15 pods are five replicas, two Java services and two Node.js services with sidecars. Four clients send 55 to 105 requests/s, and never repeat one.
+It lowers the services' `minReadySeconds` from 35 to 3. The first attempt found that the image lacked `jdk.security.auth`, without which a sidecar with TLS cannot start. These are all later runs:
+
+| Step | Run | Duration | Succeeded | Failed | Slowest |
+|---|---|--:|--:|--:|--:|
+| Scale `prices` from 3 to 9 to 3 | B | 40 s | 2,448 | 0 | 0.3 s |
+| Drain a node with a gateway and a replica | B | 26 s | 2,734 | 0 | 0.1 s |
+| Deploy all four services | B | 77 s | 6,467 | 0 | 0.4 s |
+| Replace the store and then the services by the same build, and finalize | A | 345 s | 20,231 | 0 | 2.5 s |
+| The same from commit 2a18d022 to 8fb17b93 | C | 203 s | 18,916 | 0 | 1.1 s |
+| Kill the API server for 10 s, and then replace all of `prices` | A | 132 s | 9,598 | 0 | 1.1 s |
+| Kill the leader and a pod of each service, and then all replicas | A | 134 s | 2,817 | 1,419 | 2.9 s |
+| The same | C | 76 s | 3,702 | 901 | 3.5 s |
+
+Run A shared four cores with other work, and B and C had six cores to themselves. In each, no read was stale, every row had its last acknowledged value at the end (1,960, 729 and 1,376 rows), and each gateway's calls stayed in its zone.
+Failures are expected while a killed pod is in the balancer and while all replicas are down. The load starts when the installation is ready, and both commits of the upgrade have the same cluster version.

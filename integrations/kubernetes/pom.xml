@@ -26,7 +26,7 @@
       <artifactId>kubernetes-client</artifactId>
       <version>${fabric8.version}</version>
       <exclusions>
-        <!-- The JDK's HTTP client puts no further library before an application's own. -->
+        <!-- The JDK's HTTP client replaces it, and adds no library to an embedding application. -->
         <exclusion>
           <groupId>io.fabric8</groupId>
           <artifactId>kubernetes-httpclient-vertx-5</artifactId>

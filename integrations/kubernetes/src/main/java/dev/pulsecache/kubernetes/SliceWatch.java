@@ -61,6 +61,8 @@ final class SliceWatch implements MemberProvider.Watch, ResourceEventHandler<End
   }
 
   private void startInformer(Supplier<KubernetesClient> clientSupplier) {
+    // The client finds its extensions through this loader. An application may have another version.
+    Thread.currentThread().setContextClassLoader(SliceWatch.class.getClassLoader());
     try {
       SharedIndexInformer<EndpointSlice> created =
           clientSupplier
