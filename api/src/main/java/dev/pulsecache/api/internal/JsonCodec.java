@@ -33,6 +33,15 @@ public final class JsonCodec<T> implements Codec<T> {
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
   private record Encoding(byte[] bytes, boolean isExact) {}
 
+  /** A query parameter. {@code type} is that of its content if it is an {@code Optional}. */
+  private record Parameter(String name, Class<?> type, boolean isOptional) {
+    static Parameter create(String name, Type declaredType, boolean isOptional) {
+      JavaType type = MAPPER.constructType(declaredType);
+      JavaType content = type.hasRawClass(Optional.class) ? type.containedTypeOrUnknown(0) : type;
+      return new Parameter(name, content.getRawClass(), isOptional);
+    }
+  }
+
   private record Declaration(Set<Class<?>> classes, long fingerprint) {}
 
   /** Never computed for a response, whose ignored fields may lead to any class. */
@@ -48,6 +57,7 @@ public final class JsonCodec<T> implements Codec<T> {
       };
 
   private static final JsonMapper MAPPER = StrictJson.MAPPER;
+  private static final String VALUE_PARAMETER = "value";
 
   private final ObjectReader reader;
   private final ObjectReader strictReader;
@@ -62,7 +72,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
   private final @Nullable FlatRecordEncoder flatEncoder;
-  private final Map<String, RecordComponent> components = new LinkedHashMap<>();
+  private final Map<String, Parameter> parametersByName = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
   public JsonCodec(Class<T> type) {
@@ -84,8 +94,12 @@ public final class JsonCodec<T> implements Codec<T> {
           .findProperties()
           .forEach(property -> jsonNames.put(property.getInternalName(), property.getName()));
       for (RecordComponent component : type.getRecordComponents()) {
-        components.put(jsonNames.getOrDefault(component.getName(), component.getName()), component);
+        String name = jsonNames.getOrDefault(component.getName(), component.getName());
+        boolean isOptional = StrictJson.isOptional(component.getAnnotatedType());
+        parametersByName.put(name, Parameter.create(name, component.getGenericType(), isOptional));
       }
+    } else {
+      parametersByName.put(VALUE_PARAMETER, Parameter.create(VALUE_PARAMETER, type, type == Void.class));
     }
   }
 
@@ -345,44 +359,32 @@ public final class JsonCodec<T> implements Codec<T> {
   /** Maps parameters to record components. Any other type takes the parameter {@code value}. */
   @Override
   public T decodeParameters(Map<String, List<String>> parameters) {
-    Class<?> type = reader.getValueType().getRawClass();
-    Collection<String> names = type.isRecord() ? components.keySet() : List.of("value");
+    Collection<String> names = parametersByName.keySet();
     for (String name : parameters.keySet()) {
       if (!names.contains(name)) {
         throw new IllegalArgumentException("unknown parameter '" + name + "'; expected " + names);
       }
     }
     try {
-      if (!type.isRecord()) {
-        return checkNull(
-            strictReader.readValue(parseParameter(parameters, "value", type, type == Void.class)));
-      }
       ObjectNode object = MAPPER.createObjectNode();
-      components.forEach(
-          (name, component) -> {
-            boolean optional = StrictJson.isOptional(component.getAnnotatedType());
-            object.set(
-                name, parseParameter(parameters, name, component.getGenericType(), optional));
-          });
-      return strictReader.readValue(object);
+      parametersByName.forEach(
+          (name, parameter) -> object.set(name, parseParameter(parameter, parameters.get(name))));
+      return checkNull(
+          strictReader.readValue(getType().isRecordType() ? object : object.get(VALUE_PARAMETER)));
     } catch (JacksonException e) {
       throw JsonErrors.describeError(e, null);
     }
   }
 
-  private static JsonNode parseParameter(
-      Map<String, List<String>> parameters, String name, Type declaredType, boolean optional) {
-    List<String> values = parameters.get(name);
+  private static JsonNode parseParameter(Parameter parameter, @Nullable List<String> values) {
+    String name = parameter.name;
     if (values == null || values.isEmpty()) {
-      if (optional) {
+      if (parameter.isOptional) {
         return MAPPER.nullNode();
       }
       throw new IllegalArgumentException("missing parameter '" + name + "'");
     }
-    JavaType javaType = MAPPER.constructType(declaredType);
-    Class<?> type =
-        (javaType.hasRawClass(Optional.class) ? javaType.containedTypeOrUnknown(0) : javaType)
-            .getRawClass();
+    Class<?> type = parameter.type;
     String first = values.getFirst();
     if (values.size() == 1
         && type != String.class

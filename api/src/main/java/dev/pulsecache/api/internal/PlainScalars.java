@@ -2,6 +2,7 @@ package dev.pulsecache.api.internal;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -89,6 +90,13 @@ final class PlainScalars {
 
   static @Nullable Class<?> findClass(String simpleName) {
     return CLASSES_BY_NAME.get(simpleName);
+  }
+
+  /** Returns whether every value that a field of {@code type} can hold reads back as written. */
+  static boolean isAlwaysLossless(Class<?> type) {
+    return (type.isPrimitive() && type != char.class)
+        || type.isEnum()
+        || (LOSSLESS_CLASSES.contains(type) && Modifier.isFinal(type.getModifiers()));
   }
 
   /** Returns whether {@code value} certainly reads back as it was written. */

@@ -77,6 +77,9 @@ sealed interface PlainType {
   final class RecordOf implements PlainType {
     final List<Component> components = new ArrayList<>();
 
+    /** The components whose type alone does not show that they are lossless. */
+    private final List<Component> checkedComponents = new ArrayList<>();
+
     /** See {@link RecordBytecode#isTransparent}. */
     final boolean isTransparent;
 
@@ -87,16 +90,21 @@ sealed interface PlainType {
       this.isTransparent = RecordBytecode.isTransparent(constructor.getDeclaringClass());
     }
 
+    void addComponent(Component component) {
+      components.add(component);
+      if (!PlainScalars.isAlwaysLossless(component.field.getType())) {
+        checkedComponents.add(component);
+      }
+    }
+
     @Override
     public boolean isLossless(@Nullable Object value) {
       if (value == null || value.getClass() != constructor.getDeclaringClass()) {
         return value == null;
       }
-      for (Component component : components) {
-        if (!component.field.getType().isPrimitive() || component.field.getType() == char.class) {
-          if (!component.type.isLossless(ComparedField.getValue(component.field, value))) {
-            return false;
-          }
+      for (Component component : checkedComponents) {
+        if (!component.type.isLossless(ComparedField.getValue(component.field, value))) {
+          return false;
         }
       }
       return isTransparent || isPreservedByCopy(value);

@@ -107,7 +107,7 @@ final class PlainTypes {
         Method accessor = component.getAccessor();
         field.setAccessible(true);
         accessor.setAccessible(true);
-        plain.components.add(new PlainType.Component(field, accessor, componentType));
+        plain.addComponent(new PlainType.Component(field, accessor, componentType));
         // Another constructor may replace an unmodifiable argument by a mutable copy.
         isDeeplyImmutable &= plain.isTransparent || componentType instanceof Scalar;
       }
