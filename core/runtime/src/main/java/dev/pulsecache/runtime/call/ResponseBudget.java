@@ -109,6 +109,15 @@ public final class ResponseBudget {
       return previousBytes + byteCount;
     }
 
+    /**
+     * Returns whether an upper bound of {@code byteCount} may stand for a size. Such bounds take at
+     * most about an eighth of the budget, and a 48th of one account's limit.
+     */
+    boolean hasRoomForBound(long byteCount) {
+      return chargedBytes.get() + byteCount <= limitBytes / 64
+          && usedBytes.get() + byteCount <= limitBytes / 8;
+    }
+
     /** Returns the most that an estimate may charge, so that it alone fails no run. */
     long getMaxEstimateBytes() {
       return Math.clamp(largeLimitBytes - Math.max(0, chargedBytes.get()), 0, largeLimitBytes / 4);

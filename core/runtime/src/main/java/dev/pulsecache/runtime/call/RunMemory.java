@@ -61,7 +61,7 @@ public final class RunMemory {
   public <R> R decodeCharged(String sourceName, byte[] body, Supplier<R> decoder) {
     R value = decodeReserved(sourceName, body, decoder);
     if (account != null) {
-      chargeBytes(sourceName, ValueSize.measureBytes(value, body.length));
+      chargeBytes(sourceName, boundValueBytes(account, value, body.length));
     }
     return value;
   }
@@ -99,8 +99,15 @@ public final class RunMemory {
   /** Counts the decoded result of a write, which cannot be refused. */
   void addValue(@Nullable Object value, long encodedLength) {
     if (account != null) {
-      account.addBytes(ValueSize.measureBytes(value, encodedLength));
+      account.addBytes(boundValueBytes(account, value, encodedLength));
     }
+  }
+
+  /** Measuring visits every object, so it is done only where the precision can matter. */
+  private static long boundValueBytes(
+      ResponseBudget.Account account, @Nullable Object value, long encodedLength) {
+    long maxBytes = ValueSize.getMaxBytes(encodedLength);
+    return account.hasRoomForBound(maxBytes) ? maxBytes : ValueSize.measureBytes(value, encodedLength);
   }
 
   /** Returns the run's share of the budget. Call it after {@link CallScope#close}. */

@@ -66,9 +66,14 @@ final class ValueSize {
     return tokenCount * ESTIMATED_BYTES_PER_TOKEN;
   }
 
+  /** Returns the upper bound of {@link #measureBytes}. */
+  static long getMaxBytes(long encodedLength) {
+    return MAX_BYTES_PER_ENCODED_BYTE * (encodedLength + 1);
+  }
+
   /** Measures {@code value}, which has just been decoded from {@code encodedLength} bytes. */
   static long measureBytes(@Nullable Object value, long encodedLength) {
-    long maxBytes = MAX_BYTES_PER_ENCODED_BYTE * (encodedLength + 1);
+    long maxBytes = getMaxBytes(encodedLength);
     var size = new ValueSize();
     size.addValue(value);
     try {
