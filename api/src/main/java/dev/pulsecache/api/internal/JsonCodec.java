@@ -99,7 +99,8 @@ public final class JsonCodec<T> implements Codec<T> {
         parametersByName.put(name, Parameter.create(name, component.getGenericType(), isOptional));
       }
     } else {
-      parametersByName.put(VALUE_PARAMETER, Parameter.create(VALUE_PARAMETER, type, type == Void.class));
+      parametersByName.put(
+          VALUE_PARAMETER, Parameter.create(VALUE_PARAMETER, type, type == Void.class));
     }
   }
 

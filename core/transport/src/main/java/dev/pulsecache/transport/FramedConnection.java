@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.DomainSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -229,7 +230,19 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
     if (frames != null && established) {
       output = null;
       onSocketWrite(frames.readableBytes());
+      delayAcknowledgements();
       requireNonNull(channel).writeAndFlush(frames, channel.voidPromise());
+    }
+  }
+
+  /**
+   * Lets the TCP acknowledgement of the answer wait for the next frame. Linux leaves that mode
+   * after 40 ms without one, and then sends a packet for every answer. See
+   * journal/write-batching.md.
+   */
+  private void delayAcknowledgements() {
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      socket.config().setTcpQuickAck(false);
     }
   }
 

@@ -107,7 +107,9 @@ public final class RunMemory {
   private static long boundValueBytes(
       ResponseBudget.Account account, @Nullable Object value, long encodedLength) {
     long maxBytes = ValueSize.getMaxBytes(encodedLength);
-    return account.hasRoomForBound(maxBytes) ? maxBytes : ValueSize.measureBytes(value, encodedLength);
+    return account.hasRoomForBound(maxBytes)
+        ? maxBytes
+        : ValueSize.measureBytes(value, encodedLength);
   }
 
   /** Returns the run's share of the budget. Call it after {@link CallScope#close}. */
