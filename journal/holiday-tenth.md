@@ -58,3 +58,9 @@ Every process's metrics were recorded every 10 s.
 | **The tables' services put them through the store's API, before the traffic** | Chosen. The rows get the stamps and the routing of real writes. |
 
 Sending 80 million final rows to the coordinator would take about 10 GB. Each leader therefore compares its loaded rows with their initial values, sends only those that differ, and counts the rest.
+
+## The question for a second run
+
+The first run led to four changes: leases [lapse during a failover](failover-without-suspension.md), admission has a new limiter, a failed zone no longer stops the hits of the others, and the fleet is
+sized by its cached load. Each was tried only with small caches or in the simulation, which had both missed the first run's failure. Do they hold with 10 million results and slow hosts, and what is the next limit?
+The cluster and the faults are the same. The first fault comes 30 s later, after 4.5 million requests.
