@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import java.util.StringJoiner;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreReader;
@@ -224,7 +225,7 @@ final class QueryTracker {
       }
       for (int index = 0; index < plan.rowSets().size(); index++) {
         RowSet rowSet = plan.rowSets().get(index);
-        if (rowSet.stage() != stage) {
+        if (rowSet.stage() != stage || rowSet.isPart()) {
           continue;
         }
         List<Value> values = valuesByRowSet.getOrDefault(index, List.of());
@@ -232,8 +233,8 @@ final class QueryTracker {
             || overflowedRowSets.contains(rowSet.driverIndex())) {
           overflowedRowSets.add(index);
           addWholeTable(labelsByKey, rowSet.table());
-        } else {
-          addRows(labelsByKey, rowSet, values);
+        } else if (!tryAddCompositeRows(labelsByKey, plan, rowSet)) {
+          addRows(labelsByKey, rowSet.table(), rowSet.column(), values);
         }
       }
     }
@@ -244,15 +245,37 @@ final class QueryTracker {
     labelsByKey.put(table.key(), () -> "table " + table.name() + ", all rows");
   }
 
+  /** Returns false if {@code rowSet} has no parts, or their values have too many combinations. */
+  private boolean tryAddCompositeRows(
+      Map<Long, Supplier<String>> labelsByKey, ReadPlan.Tracked plan, RowSet rowSet) {
+    List<Value> combinations = null;
+    var columns = new StringJoiner(", ");
+    for (int index : rowSet.partIndexes()) {
+      List<Value> values = valuesByRowSet.getOrDefault(index, List.of());
+      if ((combinations == null ? 1L : combinations.size()) * values.size()
+          > ReadPlan.MAX_VALUE_COUNT) {
+        return false;
+      }
+      combinations =
+          combinations == null
+              ? values
+              : combinations.stream().flatMap(first -> values.stream().map(first::combine)).toList();
+      columns.add(plan.rowSets().get(index).column());
+    }
+    if (combinations != null) {
+      addRows(labelsByKey, rowSet.table(), columns.toString(), combinations);
+    }
+    return combinations != null;
+  }
+
   private static void addRows(
-      Map<Long, Supplier<String>> labelsByKey, RowSet rowSet, List<Value> values) {
-    TableKey table = rowSet.table();
+      Map<Long, Supplier<String>> labelsByKey, TableKey table, String column, List<Value> values) {
     labelsByKey.put(~table.key(), () -> "table " + table.name() + ", bulk changes");
     for (Value value : values) {
       if (value.key() != null) {
         labelsByKey.put(
             value.key(),
-            () -> "table " + table.name() + ", " + rowSet.column() + " = " + value.text());
+            () -> "table " + table.name() + ", " + column + " = " + value.text());
       }
     }
   }

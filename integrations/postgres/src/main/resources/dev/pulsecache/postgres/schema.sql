@@ -7,6 +7,7 @@
 --   ~table_key      blocked by changes whose rows are not listed; read with every row key
 --   row keys        one per key column and value, hashed by the type's own hash function, so values
 --                   that compare equal have the same key
+--   composite keys  one per row and primary or unique key of several columns: the XOR of its row keys
 
 SELECT set_config('pulse.caller_path', current_setting('search_path'), true);
 SET LOCAL search_path = pg_catalog, pg_temp;
@@ -59,7 +60,8 @@ BEGIN
       ADD lease_ms bigint NOT NULL DEFAULT 0,
       REPLICA IDENTITY FULL;
     ALTER TABLE pulse.binding REPLICA IDENTITY FULL;
-    -- The names, types and collations of the key columns for which the row trigger was generated.
+    -- The names, types and collations of the key columns for which the row trigger was generated,
+    -- followed by the result of format_composite_keys.
     ALTER TABLE pulse.tracked_tables ADD signature text;
   END IF;
 END $$;

@@ -96,6 +96,20 @@ LANGUAGE sql STABLE AS $$
                     WHERE conrelid = target AND contype IN ('p', 'u', 'f')))
 $$;
 
+CREATE OR REPLACE FUNCTION pulse.get_column_seed(table_key bigint, column_name text) RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended(column_name COLLATE "C", table_key);
+
+-- Returns ";SEED,SEED" for each primary or unique key that consists of several of key_columns.
+-- Readers rely on a composite key until the next barrier of DDL, so an index does not give one.
+CREATE OR REPLACE FUNCTION pulse.format_composite_keys(target regclass, table_key bigint, key_columns text[])
+RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce(string_agg(DISTINCT ';' || seeds, '' ORDER BY ';' || seeds), '') FROM (
+    SELECT string_agg(pulse.get_column_seed(table_key, attname)::text, ',' ORDER BY array_position(conkey, attnum))
+    FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+    WHERE conrelid = target AND contype IN ('p', 'u')
+    GROUP BY pg_constraint.oid HAVING count(*) > 1 AND bool_and(attname = ANY (key_columns))) AS keys(seeds)
+$$;
+
 -- Generates the row trigger's function for the key columns that still exist, and added_columns.
 CREATE OR REPLACE FUNCTION pulse.refresh_columns(target regclass, added_columns text[]) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -110,6 +124,7 @@ BEGIN
     SELECT coalesce(array_agg(name ORDER BY name), '{}'), coalesce(string_agg(signature, ',' ORDER BY name), '')
       INTO key_columns, new_signature
       FROM pulse.list_hashable_columns(target) WHERE name = ANY (tracked.column_names || added_columns);
+    new_signature := new_signature || pulse.format_composite_keys(target, tracked.table_key, key_columns);
     IF new_signature = tracked.signature THEN
       RETURN;
     END IF;
@@ -127,11 +142,18 @@ DECLARE
   row_keys text[];
 BEGIN
   -- OLD is NULL for an insert, and NEW for a delete. %I would not quote the keywords of PL/pgSQL.
-  SELECT array_agg(
+  WITH column_keys AS (
+    SELECT row_name, seed::text,
       format('CASE WHEN %1$s."%2$s" IS NOT NULL THEN hash_array_extended(ARRAY[%1$s."%2$s"], %3$L) END',
-             row_name, replace(column_name, '"', '""'), pulse.get_column_seed(tracked.table_key, column_name)))
-    INTO row_keys
-    FROM unnest(tracked.column_names) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name;
+             row_name, replace(column_name, '"', '""'), seed) AS expression
+    FROM unnest(tracked.column_names) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name,
+      pulse.get_column_seed(tracked.table_key, column_name) AS seed)
+  SELECT array_agg(expression) INTO row_keys FROM (
+    SELECT expression FROM column_keys
+    UNION ALL SELECT string_agg(expression, ' # ')
+      FROM string_to_table(substring(tracked.signature FROM ';([-0-9,;]+)$'), ';') AS seeds
+        JOIN column_keys ON seed = ANY (string_to_array(seeds, ','))
+      GROUP BY seeds, row_name) AS keys;
   -- Most transactions change one row, so a first change avoids the call and the arrays of record_change.
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.record_rows_%s() RETURNS trigger LANGUAGE plpgsql AS %L',
@@ -152,9 +174,6 @@ BEGIN
       tracked.table_key, array_to_string(row_keys, ', '),
       array_to_string(row_keys || quote_literal(tracked.table_key), ', ')));
 END $$;
-
-CREATE OR REPLACE FUNCTION pulse.get_column_seed(table_key bigint, column_name text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(column_name COLLATE "C", table_key);
 
 -- Partitions inherit the row trigger, but not the TRUNCATE trigger.
 CREATE OR REPLACE FUNCTION pulse.enable_triggers(member regclass, table_key bigint) RETURNS void

@@ -19,8 +19,10 @@ final class Catalog {
   /**
    * @param name as the user would write it
    * @param sql schema-qualified and quoted
+   * @param compositeKeys the columns of each composite key that the row trigger records, by their
+   *     seeds
    */
-  record Relation(String name, String sql, long tableKey, Map<Long, Column> columnsByNumber) {}
+  record Relation(String name, String sql, long tableKey, List<List<Long>> compositeKeys, Map<Long, Column> columnsByNumber) {}
 
   /**
    * @param keyTypeId the input type of its hash function, or 0 if it has no row keys
@@ -128,7 +130,8 @@ final class Catalog {
   private static final String RELATIONS_SQL =
       """
       SELECT oid, pulse.find_table_problem(oid), oid::regclass::text,
-        format('%s.%I', relnamespace::regnamespace, relname), table_key
+        format('%s.%I', relnamespace::regnamespace, relname), table_key,
+        substring(signature FROM ';([-0-9,;]+)$')
       FROM pg_catalog.pg_class LEFT JOIN pulse.tracked_tables ON relation = pulse.find_tracked_ancestor(oid)
       WHERE oid = ANY (?::oid[])
       """;
@@ -239,9 +242,14 @@ final class Catalog {
     if (row.getString(2) != null) {
       throw new UncacheableException(UnsavedReason.UNTRACKED_TABLE, row.getString(2));
     }
+    List<List<Long>> compositeKeys =
+        Stream.ofNullable(row.getString(6))
+            .flatMap(keys -> Stream.of(keys.split(";", -1)))
+            .map(seeds -> Stream.of(seeds.split(",", -1)).map(Long::valueOf).toList())
+            .toList();
     relations.put(
         row.getLong(1),
-        new Relation(row.getString(3), row.getString(4), row.getLong(5), new HashMap<>()));
+        new Relation(row.getString(3), row.getString(4), row.getLong(5), compositeKeys, new HashMap<>()));
   }
 
   private void addColumn(ResultSet row) throws SQLException {

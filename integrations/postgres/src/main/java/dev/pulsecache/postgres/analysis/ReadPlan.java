@@ -44,16 +44,27 @@ public sealed interface ReadPlan {
    *     later one reads rows for which the earlier ones obtained grants.
    * @param driverIndex the row set from which the values come, or -1 if they are parameters
    * @param parameterKeys null if only the server can compute the keys
+   * @param partIndexes empty, or a row set for each column of a composite key. Only the rows that
+   *     are in all of those matter.
+   * @param isPart whether it only occurs in {@code partIndexes}, and needs no grants of its own
    */
   record RowSet(
       TableKey table,
       String column,
       int stage,
       int driverIndex,
-      @Nullable ParameterKeys parameterKeys) {}
+      @Nullable ParameterKeys parameterKeys,
+ List<Integer> partIndexes,
+ boolean isPart) {}
 
   /** One value of a row set. {@code key} is null for NULL, which equals nothing. */
-  record Value(@Nullable Long key, @Nullable String text) {}
+  record Value(@Nullable Long key, @Nullable String text) {
+    /** Returns the value of a composite key, whose key the row trigger computes in the same way. */
+    public Value combine(Value next) {
+      return new Value(
+          key == null || next.key == null ? null : key ^ next.key, text + ", " + next.text);
+    }
+  }
 
   /** SQL whose placeholders stand for the template's parameters at these zero-based indexes. */
   record Fragment(String sql, List<Integer> parameterIndexes) {

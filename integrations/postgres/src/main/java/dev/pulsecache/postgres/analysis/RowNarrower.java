@@ -1,5 +1,7 @@
 package dev.pulsecache.postgres.analysis;
 
+import java.util.HashMap;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.postgres.analysis.Catalog.Column;
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * its driver. Each choice leaves the query's result unchanged, so the next may rely on it. The
  * driver's rows are taken before any join filters them: a row that matches nothing yet still names
  * the row whose insertion would change the result.
+ *
+ * <p>If an occurrence has a condition for each column of a composite key, those conditions are its
+ * <em>parts</em>, and the query depends only on the rows that satisfy them all. A join still reads
+ * the values of all its chosen rows, which include those.
  */
 final class RowNarrower {
   private static final int MAX_STAGE = 5;
@@ -50,6 +56,7 @@ final class RowNarrower {
   private final Catalog catalog;
   private final boolean isExternal;
   private final Map<TreeNode, Choice> choices = new LinkedHashMap<>();
+  private final List<Choice> parts = new ArrayList<>();
 
   /** {@code isExternal}: another process binds the parameters, and only their text is known. */
   RowNarrower(Catalog catalog, QueryInputs inputs, boolean isExternal) {
@@ -68,10 +75,31 @@ final class RowNarrower {
                   Comparator.<Choice>comparingInt(choice -> choice.column.rank())
                       .thenComparingInt(Choice::stage));
       if (best.isEmpty()) {
-        return;
+        break;
       }
       choices.put(best.get().occurrence, best.get());
     }
+    for (Choice choice : choices.values()) {
+      if (choice.column.rank() > 0) {
+        parts.addAll(chooseParts(choice.occurrence, conditions));
+      }
+    }
+  }
+
+  /** Returns a choice for each column of a composite key whose values are parameters, or none. */
+  private List<Choice> chooseParts(TreeNode occurrence, List<Condition> conditions) {
+    Map<Long, Choice> choicesBySeed = new HashMap<>();
+    conditions.stream()
+        .filter(condition -> condition.column().occurrence().equals(occurrence))
+        .flatMap(condition -> Stream.ofNullable(evaluateCondition(condition)))
+        .filter(choice -> choice.driver == null)
+        .forEach(choice -> choicesBySeed.putIfAbsent(choice.column.seed(), choice));
+    return catalog.getRelation(occurrence).compositeKeys().stream()
+        .filter(choicesBySeed.keySet()::containsAll)
+        .limit(1)
+        .flatMap(List::stream)
+        .map(seed -> requireNonNull(choicesBySeed.get(seed)))
+        .toList();
   }
 
   boolean isNarrowed(TreeNode occurrence) {
@@ -80,25 +108,37 @@ final class RowNarrower {
 
   List<RowSet> listRowSets() {
     List<TreeNode> occurrences = List.copyOf(choices.keySet());
+    List<Choice> allChoices = listAllChoices();
     List<RowSet> rowSets = new ArrayList<>();
-    for (Choice choice : choices.values()) {
+    for (Choice choice : allChoices) {
       Relation relation = catalog.getRelation(choice.occurrence);
+      boolean isPart = rowSets.size() >= choices.size();
       rowSets.add(
           new RowSet(
               new TableKey(relation.name(), relation.tableKey()),
               choice.column.sql(),
               choice.stage,
               choice.driver == null ? -1 : occurrences.indexOf(choice.driver.occurrence),
-              ParameterKeys.create(choice.column, choice.expressions)));
+              ParameterKeys.create(choice.column, choice.expressions),
+              IntStream.range(choices.size(), allChoices.size())
+                  .filter(
+                      index -> !isPart && allChoices.get(index).occurrence.equals(choice.occurrence))
+                  .boxed()
+                  .toList(),
+              isPart));
     }
     return rowSets;
+  }
+
+  private List<Choice> listAllChoices() {
+    return Stream.concat(choices.values().stream(), parts.stream()).toList();
   }
 
   /** Returns, by stage, a query for the row set index, key and text of each value. */
   List<Fragment> listKeyQueries() {
     Map<Integer, List<Fragment>> queriesByStage = new TreeMap<>();
     int rowSetIndex = 0;
-    for (Choice choice : choices.values()) {
+    for (Choice choice : listAllChoices()) {
       String prefix =
           ("(SELECT %d, CASE WHEN value IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[value%s], '%d') END,"
                   + " pg_catalog.left(value::text, 64) FROM (")

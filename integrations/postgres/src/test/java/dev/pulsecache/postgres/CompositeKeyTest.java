@@ -1,0 +1,133 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries that select rows by all columns of a primary or unique key. */
+final class CompositeKeyTest extends TrackerTestBase {
+  private static final String SELECT_LEVEL = "SELECT level FROM stock WHERE shop = ? AND item = ?";
+
+  /** Each changed row shares a value with the row of shop 1 and item 2, or has them swapped. */
+  private static final String UNRELATED_WRITE =
+      "UPDATE stock SET level = level + 1 WHERE (shop, item) IN ((1, 1), (2, 2), (2, 1))";
+
+  @BeforeEach
+  void createStock() throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE TABLE stock (shop int, item bigint, day date, level int, PRIMARY KEY (shop, item), UNIQUE (day, shop));
+        INSERT INTO stock VALUES (1, 1, NULL, 11), (1, 2, '2020-01-01', 2), (2, 1, NULL, 21), (2, 2, '2020-01-01', 22);
+        SELECT pulse.track_table('stock')
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT level FROM stock WHERE shop = 1 AND item = ?                 | long:2           | 2    | UPDATE stock SET level = 5 | 5
+          SELECT level FROM stock WHERE item = ?::int AND shop = 1            | string:02        | 2    | DELETE FROM stock WHERE level = 2 | none
+          SELECT level FROM stock WHERE shop = 1 AND item = ?                 | int:2            | 2    | UPDATE stock SET shop = 3 WHERE level = 2 | none
+          SELECT level FROM stock WHERE shop = 1 AND item = ?                 | int:3            | none | UPDATE stock SET item = 3 WHERE level = 2 | 2
+          SELECT level FROM stock WHERE shop IN (3, 1) AND item = ANY (?)     | longs:4 3        | none | INSERT INTO stock VALUES (1, 4, NULL, 5) | 5
+          SELECT level FROM stock WHERE shop = 1 AND day = ?                  | other:2020-01-01 | 2    | UPDATE stock SET day = NULL | none
+          SELECT level FROM stock WHERE shop = 1 AND item = ?                 | long:2           | 2    | TRUNCATE stock | none
+          SELECT cents FROM stock JOIN prices ON id = level WHERE shop = 1 AND item = ? | long:2 | 200  | UPDATE prices SET cents = 5 | 5
+          SELECT cents FROM stock JOIN prices ON id = level WHERE shop = 1 AND item = ? | long:2 | 200  | UPDATE stock SET level = 1 WHERE level = 2 | 100
+          """)
+  void dependsOnlyOnTheSelectedRows(
+      String sql, String parameter, String before, String write, String after) {
+    var query = new Query(sql, parameter);
+    assertStaysCached(query, UNRELATED_WRITE);
+    assertFresh(query, before, write, after);
+  }
+
+  /** None restricts both columns of one occurrence. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT count(*) FROM stock WHERE shop = 1                                       | 2 | 3
+          SELECT count(*) FROM stock WHERE shop = 1 OR item = 2                           | 3 | 4
+          SELECT count(*) FROM stock WHERE shop = 1 AND (item = 2 OR level = 0)           | 1 | 2
+          SELECT count(*) FROM stock a, stock b WHERE a.shop = 1 AND b.item = 2           | 4 | 6
+          SELECT count(*) FROM stock LEFT JOIN prices ON item = 2 AND id = 1 WHERE shop = 1 | 2 | 3
+          """)
+  void dependsOnMoreRows(String sql, String before, String after) {
+    assertFresh(new Query(sql), before, "INSERT INTO stock VALUES (1, 9, NULL, 0)", after);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 1200})
+  void dependsOnOneColumnIfTheValuesHaveTooManyCombinations(int itemCount) {
+    var query =
+        new Query(
+            "SELECT count(*) FROM stock WHERE shop = ANY (?) AND item = ANY (?)",
+            formatRange(40),
+            formatRange(itemCount));
+    assertFresh(query, "4", "INSERT INTO stock VALUES (40, " + itemCount + ")", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE stock DROP CONSTRAINT stock_pkey",
+        "ALTER TABLE stock DROP CONSTRAINT stock_pkey, ADD PRIMARY KEY (shop, item, level)",
+        "ALTER TABLE stock ALTER item TYPE numeric",
+        "ALTER TABLE stock RENAME shop TO swap; ALTER TABLE stock RENAME item TO shop; ALTER TABLE stock RENAME swap TO item",
+        "ALTER TABLE stock DROP day"
+      })
+  void followsMigration(String migration) {
+    var query = new Query(SELECT_LEVEL, "int:2", "int:2");
+    cacheQuery(query);
+    commitSql(migration);
+    assertFresh(query, "22", "UPDATE stock SET level = 5 WHERE level = 22", "5");
+  }
+
+  @Test
+  void answersLikeTheDatabaseAfterRandomWrites() throws SQLException {
+    var random = new Random(1);
+    List<Query> queries =
+        IntStream.range(0, 9)
+            .mapToObj(index -> new Query(SELECT_LEVEL, "int:" + index / 3, "long:" + index % 3))
+            .toList();
+    for (int step = 0; step < 20; step++) {
+      queries.forEach(TrackerTestBase::cacheQuery);
+      String source = "(%d, %d)".formatted(random.nextInt(3), random.nextInt(3));
+      String target = "(%d, %d)".formatted(random.nextInt(3), random.nextInt(3));
+      commitSql(
+          """
+          DELETE FROM stock WHERE (shop, item) = %2$s;
+          UPDATE stock SET (shop, item) = %2$s, day = NULL WHERE (shop, item) = %1$s;
+          INSERT INTO stock (shop, item, level) SELECT *, %3$d FROM (VALUES %2$s) AS target ON CONFLICT DO NOTHING
+          """
+              .formatted(source, target, 100 + step));
+      for (Query query : queries) {
+        assertThat(runQuery(query))
+            .as("step %d, %s", step, query)
+            .isEqualTo(TestSql.queryRows(connection, query.sql(), query.parameters()));
+      }
+    }
+  }
+
+  private static String formatRange(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(String::valueOf)
+        .collect(Collectors.joining(" ", "longs:", ""));
+  }
+}
