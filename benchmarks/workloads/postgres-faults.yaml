@@ -1,5 +1,6 @@
-# An overlay on fault-campaign.yaml, for --store postgres: the database crashes, and fails over to its
-# synchronous standby and back. The last failover coincides with the pause of a writer.
+# Overlay: pulse bench fault-campaign.yaml postgres-faults.yaml --store postgres
+# The database crashes, and fails over to its synchronous standby and back. The last failover
+# coincides with the pause of a writer.
 name: postgres-faults
 duration_s: 130
 stored_rows: {counter: [COUNTERS]}

@@ -1,5 +1,5 @@
-# An overlay on pullwick-peak.yaml, for --store postgres: every row that a read can select exists, so
-# that no query is answered from an empty table.
+# Overlay: pulse bench pullwick-peak.yaml pullwick-stored.yaml --store postgres
+# Every row that a read can select exists, so that no query is answered from an empty table.
 name: pullwick-stored
 stored_rows:
   stock_level: [STORES, PRODUCTS]
