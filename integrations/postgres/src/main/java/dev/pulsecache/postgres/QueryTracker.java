@@ -1,6 +1,5 @@
 package dev.pulsecache.postgres;
 
-import java.util.StringJoiner;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreReader;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -259,7 +259,9 @@ final class QueryTracker {
       combinations =
           combinations == null
               ? values
-              : combinations.stream().flatMap(first -> values.stream().map(first::combine)).toList();
+              : combinations.stream()
+                  .flatMap(first -> values.stream().map(first::combine))
+                  .toList();
       columns.add(plan.rowSets().get(index).column());
     }
     if (combinations != null) {
@@ -274,8 +276,7 @@ final class QueryTracker {
     for (Value value : values) {
       if (value.key() != null) {
         labelsByKey.put(
-            value.key(),
-            () -> "table " + table.name() + ", " + column + " = " + value.text());
+            value.key(), () -> "table " + table.name() + ", " + column + " = " + value.text());
       }
     }
   }

@@ -22,7 +22,12 @@ final class Catalog {
    * @param compositeKeys the columns of each composite key that the row trigger records, by their
    *     seeds
    */
-  record Relation(String name, String sql, long tableKey, List<List<Long>> compositeKeys, Map<Long, Column> columnsByNumber) {}
+  record Relation(
+      String name,
+      String sql,
+      long tableKey,
+      List<List<Long>> compositeKeys,
+      Map<Long, Column> columnsByNumber) {}
 
   /**
    * @param keyTypeId the input type of its hash function, or 0 if it has no row keys
@@ -249,7 +254,8 @@ final class Catalog {
             .toList();
     relations.put(
         row.getLong(1),
-        new Relation(row.getString(3), row.getString(4), row.getLong(5), compositeKeys, new HashMap<>()));
+        new Relation(
+            row.getString(3), row.getString(4), row.getLong(5), compositeKeys, new HashMap<>()));
   }
 
   private void addColumn(ResultSet row) throws SQLException {

@@ -54,8 +54,8 @@ public sealed interface ReadPlan {
       int stage,
       int driverIndex,
       @Nullable ParameterKeys parameterKeys,
- List<Integer> partIndexes,
- boolean isPart) {}
+      List<Integer> partIndexes,
+      boolean isPart) {}
 
   /** One value of a row set. {@code key} is null for NULL, which equals nothing. */
   record Value(@Nullable Long key, @Nullable String text) {

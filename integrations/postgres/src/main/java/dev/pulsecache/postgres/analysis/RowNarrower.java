@@ -1,7 +1,5 @@
 package dev.pulsecache.postgres.analysis;
 
-import java.util.HashMap;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.postgres.analysis.Catalog.Column;
@@ -15,6 +13,7 @@ import dev.pulsecache.postgres.analysis.RowConditions.Condition;
 import dev.pulsecache.postgres.analysis.RowConditions.Operand;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +122,8 @@ final class RowNarrower {
               ParameterKeys.create(choice.column, choice.expressions),
               IntStream.range(choices.size(), allChoices.size())
                   .filter(
-                      index -> !isPart && allChoices.get(index).occurrence.equals(choice.occurrence))
+                      index ->
+                          !isPart && allChoices.get(index).occurrence.equals(choice.occurrence))
                   .boxed()
                   .toList(),
               isPart));
