@@ -121,17 +121,12 @@ public final class EndpointQueue {
     return pendingCount.get();
   }
 
-  /** Returns whether the limit is at its minimum, and no earlier requests remain above it. */
-  boolean isDrained() {
-    return limit.isAtMinimum() && runningCount == slotCount;
-  }
-
-  void recordOutcome(Status status, long latencyNs, boolean isReported, boolean isProbe) {
+  void recordOutcome(Status status, long latencyNs, boolean isReported) {
     runningCount--;
     backlog.removeRequest();
     if (status == Status.OK) {
       backlog.recordSuccess(latencyNs);
-      target.recordSuccess((double) latencyNs, isReported, isProbe);
+      target.recordSuccess((double) latencyNs, isReported);
     } else if (status == Status.OUTCOME_UNKNOWN && !isReported) {
       backlog.recordTimeout();
     }
@@ -206,7 +201,7 @@ public final class EndpointQueue {
     limit.tick(minLimit, reservedLimit, slotCount + requests.size(), elapsedNs);
     backlog.tick(nowNs);
     boolean isCongested = limit.isCongested();
-    target.tick(isCongested);
+    target.tick(isCongested, limit.isAtMinimum() && runningCount <= Math.ceil(minLimit));
     if (isExhausted && isCongested) {
       sheddingEndNs = nowNs + SHEDDING_PERIOD_NS;
     }

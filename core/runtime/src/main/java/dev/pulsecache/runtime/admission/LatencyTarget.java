@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.admission;
 
+import java.util.DoubleSummaryStatistics;
+
 /**
  * The latency at which a congested endpoint's limit settles. It is relative to the endpoint's own
  * latency without overload, so it suits slow networks, busy hosts and slow handlers. Event loop
@@ -17,14 +19,16 @@ final class LatencyTarget {
   /** Per tick. The usual latency doubles in 45 s, so it follows a cluster but not a surge. */
   private static final double USUAL_LATENCY_GROWTH = 1.0003;
 
-  /** So many late successes at the minimum limit show that a low limit does not help. */
+  // A probe lasts for at least a second, and this many successes.
+  private static final int PROBE_TICK_COUNT = 50;
   private static final int MIN_PROBE_COUNT = 8;
 
   /** Less than the time for which a {@link Permit} can hold its slot, or no request were late. */
   private static final double MAX_TARGET_NS = 1.5e9;
 
   private long successCount;
-  private int probeCount;
+  private int probeTickCount;
+  private DoubleSummaryStatistics probeLatenciesNs = new DoubleSummaryStatistics();
   private double minLatencyNs;
   private double recentLatencyNs;
 
@@ -36,18 +40,13 @@ final class LatencyTarget {
     return Math.min(MAX_TARGET_NS, minLatencyNs + Math.clamp(delayNs, MIN_DELAY_NS, MAX_DELAY_NS));
   }
 
-  /**
-   * @param isProbe whether it started at the minimum limit, where the endpoint's own requests cause
-   *     no queue. The latency of such requests is the new normal.
-   */
-  void recordSuccess(double latencyNs, boolean isReported, boolean isProbe) {
+  void recordSuccess(double latencyNs, boolean isReported) {
     if (++successCount == 1) {
       minLatencyNs = isReported ? MAX_DELAY_NS : latencyNs;
     }
     recentLatencyNs += (latencyNs - recentLatencyNs) / Math.min(successCount, SMOOTHING_COUNT);
-    probeCount = isProbe ? probeCount + 1 : 0;
-    if (probeCount >= MIN_PROBE_COUNT) {
-      minLatencyNs = recentLatencyNs = usualLatencyNs = latencyNs;
+    if (probeTickCount > 0) {
+      probeLatenciesNs.accept(latencyNs);
     }
     minLatencyNs = Math.min(minLatencyNs, latencyNs);
     if (successCount >= SMOOTHING_COUNT) {
@@ -55,9 +54,23 @@ final class LatencyTarget {
     }
   }
 
-  void tick(boolean isCongested) {
+  /**
+   * @param isProbing whether so few requests run that they cause no queue. If that lasts, a low
+   *     limit does not help, and their latency is the new normal.
+   */
+  void tick(boolean isCongested, boolean isProbing) {
     if (!isCongested) {
       usualLatencyNs = Math.min(MAX_DELAY_NS, usualLatencyNs * USUAL_LATENCY_GROWTH);
+    }
+    probeTickCount = Math.clamp(probeTickCount + (isProbing ? 1 : -1), 0, PROBE_TICK_COUNT);
+    if (probeTickCount == PROBE_TICK_COUNT && probeLatenciesNs.getCount() >= MIN_PROBE_COUNT) {
+      minLatencyNs = probeLatenciesNs.getMin();
+      recentLatencyNs = probeLatenciesNs.getAverage();
+      usualLatencyNs = recentLatencyNs;
+      probeTickCount = 0;
+    }
+    if (probeTickCount == 0 && probeLatenciesNs.getCount() > 0) {
+      probeLatenciesNs = new DoubleSummaryStatistics();
     }
   }
 }

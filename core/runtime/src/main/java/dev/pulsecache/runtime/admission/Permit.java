@@ -15,7 +15,6 @@ public final class Permit {
 
   private final EndpointQueue queue;
   private final long startNs;
-  private final boolean isProbe;
   private boolean hasSlot = true;
   private boolean isReported;
   private boolean isStalled;
@@ -23,7 +22,6 @@ public final class Permit {
   Permit(EndpointQueue queue, long nowNs) {
     this.queue = queue;
     this.startNs = nowNs;
-    this.isProbe = queue.isDrained();
   }
 
   /** Records that the request has met congestion at a {@link CongestionSource}. */
@@ -41,7 +39,7 @@ public final class Permit {
     if (status == Status.OVERLOADED) {
       recordCongestion(CongestionSource.QUEUE);
     }
-    queue.recordOutcome(status, nowNs - startNs, isReported, isProbe);
+    queue.recordOutcome(status, nowNs - startNs, isReported);
     if (hasSlot) {
       hasSlot = false;
       queue.releaseSlot(nowNs - startNs, isReported, /* isFinished= */ true, nowNs);
