@@ -502,6 +502,11 @@ public final class CacheManager extends Manager {
     return holder.reclaim(stepLimit) || hasDeadResults;
   }
 
+  /** Returns the sum of the entries and the results, without the cost of {@link #getStats}. */
+  public long countCachedRecords() {
+    return (long) holder.entries.getRecordCount() + grantor.results.getRecordCount();
+  }
+
   @Override
   public ManagerStats getStats() {
     return createStats(holder);

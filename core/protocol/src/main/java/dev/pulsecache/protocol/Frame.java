@@ -13,6 +13,8 @@ public sealed interface Frame {
    * @param timeoutNs the time that remains until the caller's deadline
    * @param traceContext W3C trace context, opaque to the protocol and hidden from handlers
    * @param clockSample saves a frame of its own if present
+   * @param criticalityRank the criticality of the client's request, from 0 (the default) to {@link
+   *     #MAX_CRITICALITY_RANK}. It affects only which calls an overloaded process sheds.
    */
   record Request(
       long requestId,
@@ -20,15 +22,23 @@ public sealed interface Frame {
       CallKey key,
       long timeoutNs,
       @Nullable String traceContext,
-      @Nullable ClockSample clockSample)
+      @Nullable ClockSample clockSample,
+      int criticalityRank)
       implements Frame {
+    public static final int MAX_CRITICALITY_RANK = 2;
+
     public Request(
         long requestId,
         RequestKind kind,
         CallKey key,
         long timeoutNs,
         @Nullable String traceContext) {
-      this(requestId, kind, key, timeoutNs, traceContext, null);
+      this(requestId, kind, key, timeoutNs, traceContext, null, 0);
+    }
+
+    public Request withTimeout(long newTimeoutNs) {
+      return new Request(
+          requestId, kind, key, newTimeoutNs, traceContext, clockSample, criticalityRank);
     }
   }
 

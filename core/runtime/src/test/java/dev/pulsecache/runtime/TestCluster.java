@@ -24,6 +24,7 @@ import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -43,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +106,10 @@ final class TestCluster implements AutoCloseable {
   /** Checks the handlers like a user's. By default, they may use latches and counters. */
   void checkHandlers(String... trustedCalls) {
     this.trustedCalls = List.of(trustedCalls);
+  }
+
+  void decorateTransports(UnaryOperator<Transport> decorator) {
+    options = options.withTransportDecorator(decorator);
   }
 
   void setClock(Clock clock) {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the frames of one direction of one link. It allocates in proportion to its input. */
 final class FrameDecoder {
   private static final RequestKind[] REQUEST_KINDS = RequestKind.values();
+  private static final int MAX_KIND_AND_RANK =
+      ((Frame.Request.MAX_CRITICALITY_RANK + 1) << FrameHeader.REQUEST_KIND_BITS) - 1;
   private static final Status[] STATUSES = Status.values();
   private static final UnsavedReason[] UNSAVED_REASONS = UnsavedReason.values();
 
@@ -115,13 +117,24 @@ final class FrameDecoder {
 
   private Frame readRequest(ByteBuf input) {
     long requestId = readVarint(input);
-    RequestKind kind = readEnum(input, "request kind", REQUEST_KINDS);
+    int kindAndRank = readBoundedVarint(input, "request kind", MAX_KIND_AND_RANK);
+    int kindIndex = kindAndRank & ((1 << FrameHeader.REQUEST_KIND_BITS) - 1);
+    RequestKind kind =
+        REQUEST_KINDS[
+            WirePrimitives.checkLimit("request kind", kindIndex, REQUEST_KINDS.length - 1)];
     long timeoutNs = readVarint(input);
     String endpoint = readEndpoint(input);
     String traceContext = input.readBoolean() ? readString(input) : null;
     CallKey key = new CallKey(endpoint, readPayload(input));
     Frame.ClockSample sample = input.readBoolean() ? new Frame.ClockSample(input.readLong()) : null;
-    return new Frame.Request(requestId, kind, key, timeoutNs, traceContext, sample);
+    return new Frame.Request(
+        requestId,
+        kind,
+        key,
+        timeoutNs,
+        traceContext,
+        sample,
+        kindAndRank >> FrameHeader.REQUEST_KIND_BITS);
   }
 
   private String readEndpoint(ByteBuf input) {

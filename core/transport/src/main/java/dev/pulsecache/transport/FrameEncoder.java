@@ -122,7 +122,9 @@ final class FrameEncoder {
   private void writeRequest(ByteBuf output, Frame.Request request) {
     int headerIndex = startFrame(output);
     writeVarint(output, request.requestId());
-    writeVarint(output, request.kind().ordinal());
+    writeVarint(
+        output,
+        request.kind().ordinal() | (request.criticalityRank() << FrameHeader.REQUEST_KIND_BITS));
     writeVarint(output, request.timeoutNs());
     writeEndpoint(output, request.key().getEndpoint());
     String traceContext = request.traceContext();

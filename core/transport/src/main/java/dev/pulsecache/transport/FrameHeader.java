@@ -39,6 +39,9 @@ final class FrameHeader {
   static final int FENCE_ACK = 45;
   static final int ZONE = 50;
 
+  /** In a request, the criticality rank is above this many bits of the kind. */
+  static final int REQUEST_KIND_BITS = 4;
+
   private FrameHeader() {}
 
   static int encode(int type, int length) {

@@ -86,13 +86,7 @@ final class LinkTimestamps {
       return frame;
     }
     lastDelayNs = clock.getMonotonicNs() - peerTimestampNs - clockOffsetNs;
-    return new Frame.Request(
-        request.requestId(),
-        request.kind(),
-        request.key(),
-        Math.max(0, request.timeoutNs() - lastDelayNs),
-        request.traceContext(),
-        request.clockSample());
+    return request.withTimeout(Math.max(0, request.timeoutNs() - lastDelayNs));
   }
 
   long getLastDelayNs() {

@@ -39,7 +39,7 @@ class FrameCodecTest {
       List.of(
           new Frame.Request(1, RequestKind.READ, KEY, 5_000_000_000L, null),
           new Frame.Request(
-              Long.MAX_VALUE, RequestKind.WRITE, KEY, -1, "00-trace", new Frame.ClockSample(-7)),
+              Long.MAX_VALUE, RequestKind.WRITE, KEY, -1, "00-trace", new Frame.ClockSample(-7), 2),
           new Frame.EndLease(),
           new Frame.HolderPong(true),
           new Frame.Suspend(new long[] {7, 8, 1L << 32}),

@@ -88,8 +88,10 @@ final class ClientLink implements LinkListener {
       Status status = attachment.term.isServing() ? Status.OK : Status.NOT_LEADER;
       sendReply(requestId, new WriteReply(status, new byte[0]));
     } else if (isGet || isScan) {
+      boolean isSheddable =
+          request.criticalityRank() == 0 && replica.queueDelay.isSheddable(request);
       attachment.term.reads.submitRead(
-          attachment.protocolLink, pacer, request, isScan, replica.queueDelay.isSheddable(request));
+          attachment.protocolLink, pacer, request, isScan, isSheddable);
     } else {
       attachment.term.handleWrite(request, reply -> sendReply(requestId, reply));
     }

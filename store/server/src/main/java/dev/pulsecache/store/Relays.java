@@ -87,7 +87,8 @@ final class Relays {
                 call,
                 request.timeoutNs(),
                 request.traceContext(),
-                request.clockSample()));
+                request.clockSample(),
+                request.criticalityRank()));
       } else if (relay == null) {
         local.onFrame(request);
       } else {

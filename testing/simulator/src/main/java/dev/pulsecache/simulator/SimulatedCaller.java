@@ -102,7 +102,8 @@ final class SimulatedCaller {
                 call.key(),
                 timeoutNs,
                 null,
-                link.pollClockSample(loop.process.getClock().getMonotonicNs())));
+                link.pollClockSample(loop.process.getClock().getMonotonicNs()),
+                /* criticalityRank= */ 0));
   }
 
   private Server selectServer(CallNode call) {

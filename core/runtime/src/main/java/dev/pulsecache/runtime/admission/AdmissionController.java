@@ -23,6 +23,9 @@ public final class AdmissionController {
   /** The weight of a criticality, relative to the next lower one. */
   private static final double CRITICALITY_RATIO = 16;
 
+  /** Ordinary writes can empty a smaller cache. */
+  private static final int MIN_LOST_RESULT_COUNT = 1000;
+
   /** A client's request. The controller calls exactly one of the first two methods. */
   public interface Request {
     void startWork(Permit permit);
@@ -45,6 +48,7 @@ public final class AdmissionController {
   private final Queue<Permit> permits = new ArrayDeque<>();
 
   private long lastTickNs;
+  private long peakResultCount;
   private int instanceCount = 1;
 
   public AdmissionController(Clock clock) {
@@ -62,6 +66,16 @@ public final class AdmissionController {
     return queues.values().stream().mapToDouble(queue -> queue.limit.getValue()).sum();
   }
 
+  /** Reports how many results the instance has cached. The loss of most of them is a fault. */
+  public void recordResultCount(long newResultCount) {
+    if (newResultCount < peakResultCount / 2 && peakResultCount >= MIN_LOST_RESULT_COUNT) {
+      long nowNs = clock.getMonotonicNs();
+      queues.values().forEach(queue -> queue.recordFault(nowNs));
+      peakResultCount = newResultCount;
+    }
+    peakResultCount = Math.max(peakResultCount, newResultCount);
+  }
+
   public int getWaitingCount() {
     return queues.values().stream().mapToInt(EndpointQueue::getPendingCount).sum();
   }
@@ -76,6 +90,10 @@ public final class AdmissionController {
   private EndpointQueue createQueue(QueueKey key) {
     return new EndpointQueue(
         this, Math.pow(CRITICALITY_RATIO, key.criticality.compareTo(Criticality.NORMAL)));
+  }
+
+  int getInstanceCount() {
+    return instanceCount;
   }
 
   Permit createPermit(EndpointQueue queue, long nowNs) {

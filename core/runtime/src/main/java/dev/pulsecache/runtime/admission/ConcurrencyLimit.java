@@ -68,6 +68,10 @@ final class ConcurrencyLimit {
     peakDemandCount = Math.max(peakDemandCount, demandCount);
   }
 
+  void dropToMinimum() {
+    limit = minLimit;
+  }
+
   boolean isAtMinimum() {
     return getValue() <= minLimit;
   }

@@ -11,31 +11,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Gives the slots of a {@link ConcurrencyLimit} to the requests of one endpoint and criticality.
  * Event loop only, unless a method says otherwise.
  *
- * <p>Requests above the limit wait, and none is refused until one has waited for half of its
- * timeout or the queue is full. If the endpoint is congested then, <i>shedding</i> starts, and
- * refuses the excess at once.
- *
- * <p>Requests start in arrival order, which absorbs the longest burst. The exception is a surge, in
- * which congestion makes the queue grow although nothing has stalled. Then the newest starts first:
- * if the surge ends, the others follow, and otherwise they were the excess.
+ * <p>Requests above the limit wait. None is refused until the queue is full or one has waited for
+ * half of its timeout, unless the {@link QueuePolicy} is shedding.
  */
 public final class EndpointQueue {
   private static final int MAX_WAITING_COUNT = 8192;
-
-  /** The longest wait while shedding, and the wait from which a queue's growth counts. */
-  private static final long SHORT_WAIT_NS = 30_000_000;
-
-  /** A queue that still grows after this wait is no burst, however long the timeout is. */
-  private static final long MAX_BURST_NS = 2_500_000_000L;
-
-  /** For this long after a refusal, congestion is the same overload and no burst. */
-  private static final long SHEDDING_PERIOD_NS = 3_000_000_000L;
-
-  /** A queue grows if it has exceeded its previous peak by an eighth within this period. */
-  private static final long GROWTH_PERIOD_NS = 1_000_000_000;
-
-  /** For this long after a stall, a growing queue is no surge, and nothing is shed. */
-  private static final long RECOVERY_PERIOD_NS = 5_000_000_000L;
 
   /** A client that only half-closes looks like one that has left, so it is served in a burst. */
   private static final long MIN_ABANDONED_WAIT_NS = 250_000_000;
@@ -56,7 +36,8 @@ public final class EndpointQueue {
 
   private final AdmissionController controller;
   private final LatencyTarget target = new LatencyTarget();
-  private final BacklogLimit backlog = new BacklogLimit();
+  private final QueuePolicy policy = new QueuePolicy();
+  private final HandlerQueueDetector handlerQueue = new HandlerQueueDetector();
   private final Deque<WaitingRequest> requests = new ArrayDeque<>();
 
   /** The waiting requests, and those on their way to the event loop. */
@@ -64,8 +45,8 @@ public final class EndpointQueue {
 
   private volatile int maxPendingCount = MAX_WAITING_COUNT;
 
-  /** Whether waiting has failed to absorb the load since the last tick. */
-  private volatile boolean isExhausted;
+  /** Whether a request has been refused since the last tick. */
+  private volatile boolean hasRefused;
 
   private int slotCount;
 
@@ -74,11 +55,6 @@ public final class EndpointQueue {
 
   private long lastReleaseNs;
   private long lastSlotDurationNs;
-  private int growthThresholdCount;
-  private long recoveryEndNs = Long.MIN_VALUE;
-  private long growthEndNs = Long.MIN_VALUE;
-  private long sheddingEndNs = Long.MIN_VALUE;
-  private boolean isShedding;
   private boolean isServing;
 
   EndpointQueue(AdmissionController controller, double weight) {
@@ -93,8 +69,8 @@ public final class EndpointQueue {
    */
   public boolean checkFull() {
     boolean isFull = pendingCount.get() >= maxPendingCount;
-    if (isFull && !isExhausted) {
-      isExhausted = true;
+    if (isFull && !hasRefused) {
+      hasRefused = true;
     }
     return isFull;
   }
@@ -106,12 +82,12 @@ public final class EndpointQueue {
 
   /** Starts or refuses an announced request, now or within half of {@code timeoutNs}. */
   public void admitRequest(Request request, long arrivalNs, long timeoutNs) {
-    if (requests.size() < MAX_WAITING_COUNT && backlog.tryAddRequest(timeoutNs)) {
+    if (requests.size() < MAX_WAITING_COUNT) {
       requests.addLast(new WaitingRequest(request, arrivalNs, timeoutNs / 2));
       limit.recordDemand(slotCount + requests.size());
       serveRequests(clock.getMonotonicNs());
     } else {
-      isExhausted |= requests.size() >= MAX_WAITING_COUNT;
+      hasRefused = true;
       pendingCount.decrementAndGet();
       request.refuseWork();
     }
@@ -121,26 +97,29 @@ public final class EndpointQueue {
     return pendingCount.get();
   }
 
-  void recordOutcome(Status status, long latencyNs, boolean isReported) {
+  /** Returns whether every request counts as reported, and holds its slot until it ends. */
+  boolean hasHandlerQueue(long nowNs) {
+    return handlerQueue.isDetected(nowNs);
+  }
+
+  void recordOutcome(Status status, long latencyNs, boolean isReported, long nowNs) {
     runningCount--;
-    backlog.removeRequest();
     if (status == Status.OK) {
-      backlog.recordSuccess(latencyNs);
+      handlerQueue.recordSuccess(latencyNs);
       target.recordSuccess((double) latencyNs, isReported);
-    } else if (status == Status.OUTCOME_UNKNOWN && !isReported) {
-      backlog.recordTimeout();
+    } else if (status == Status.OUTCOME_UNKNOWN
+        && !isReported
+        && handlerQueue.recordTimeout(latencyNs, nowNs)) {
+      limit.dropToMinimum();
     }
   }
 
-  /** Stalls extend the recovery only until the first refusal, because overload causes them too. */
-  void recordStall(long nowNs) {
-    if (nowNs >= sheddingEndNs) {
-      recoveryEndNs = nowNs + RECOVERY_PERIOD_NS;
-    }
+  void recordFault(long nowNs) {
+    policy.recordFault(nowNs);
   }
 
   void releaseSlot(long ageNs, boolean isReported, boolean isFinished, long nowNs) {
-    double targetNs = target.getValueNs(nowNs < recoveryEndNs);
+    double targetNs = target.getValueNs(policy.isRecovering(nowNs));
     limit.recordSample((double) ageNs / targetNs, isReported, isFinished, slotCount--);
     lastReleaseNs = nowNs;
     lastSlotDurationNs = ageNs;
@@ -154,8 +133,8 @@ public final class EndpointQueue {
     isServing = true;
     try {
       while (!requests.isEmpty() && hasFreeSlot(nowNs)) {
-        boolean isNewestFirst = isShedding || (nowNs < growthEndNs && nowNs >= recoveryEndNs);
-        WaitingRequest next = isNewestFirst ? requests.removeLast() : requests.removeFirst();
+        WaitingRequest next =
+            policy.isNewestFirst() ? requests.removeLast() : requests.removeFirst();
         if (isAbandoned(next, nowNs)) {
           refuseRequest(next);
         } else {
@@ -187,7 +166,6 @@ public final class EndpointQueue {
 
   private void refuseRequest(WaitingRequest waiting) {
     pendingCount.decrementAndGet();
-    backlog.removeRequest();
     waiting.request.refuseWork();
   }
 
@@ -198,50 +176,36 @@ public final class EndpointQueue {
   }
 
   void tick(double minLimit, double reservedLimit, long elapsedNs, long nowNs) {
-    limit.tick(minLimit, reservedLimit, slotCount + requests.size(), elapsedNs);
-    backlog.tick(nowNs);
+    int demandCount = slotCount + requests.size();
+    limit.tick(minLimit, reservedLimit, demandCount, elapsedNs);
     boolean isCongested = limit.isCongested();
     target.tick(isCongested, limit.isAtMinimum() && runningCount <= Math.ceil(minLimit));
-    if (isExhausted && isCongested) {
-      sheddingEndNs = nowNs + SHEDDING_PERIOD_NS;
-    }
-    isExhausted = false;
-    isShedding = isCongested && nowNs < sheddingEndNs && nowNs >= recoveryEndNs;
+    handlerQueue.tick(isCongested, target.isUnreachable(), nowNs);
+    policy.tick(
+        requests.isEmpty() ? 0 : nowNs - requests.getFirst().arrivalNs,
+        demandCount,
+        (long) requests.size() * controller.getInstanceCount(),
+        isCongested,
+        hasRefused,
+        nowNs);
+    hasRefused = false;
     // The slots turn over about once per short wait.
-    maxPendingCount = isShedding ? MIN_QUEUE_CAPACITY + (int) limit.getValue() : MAX_WAITING_COUNT;
+    maxPendingCount =
+        policy.isShedding() ? MIN_QUEUE_CAPACITY + (int) limit.getValue() : MAX_WAITING_COUNT;
     refuseOverdueRequests(nowNs);
-    measureGrowth(isCongested, nowNs);
     serveRequests(nowNs);
   }
 
   private void refuseOverdueRequests(long nowNs) {
     while (!requests.isEmpty()) {
       WaitingRequest oldest = requests.getFirst();
-      if (nowNs - oldest.arrivalNs > (isShedding ? SHORT_WAIT_NS : oldest.maxWaitNs)) {
-        isExhausted = true;
+      if (nowNs - oldest.arrivalNs
+          > (policy.isShedding() ? QueuePolicy.SHORT_WAIT_NS : oldest.maxWaitNs)) {
+        hasRefused = true;
       } else if (!isAbandoned(oldest, nowNs)) {
         return;
       }
       refuseRequest(requests.removeFirst());
-    }
-  }
-
-  /** Clients that wait for their answers keep the sum of running and waiting requests constant. */
-  private void measureGrowth(boolean isCongested, long nowNs) {
-    int requestCount = slotCount + requests.size();
-    long waitNs = requests.isEmpty() ? 0 : nowNs - requests.getFirst().arrivalNs;
-    if (waitNs <= SHORT_WAIT_NS) {
-      growthThresholdCount = requestCount;
-      return;
-    }
-    // Growth by half from a trough counts too, or one early peak would hide a standing queue.
-    growthThresholdCount = Math.min(growthThresholdCount, requestCount + requestCount / 2);
-    if (requestCount > growthThresholdCount) {
-      growthThresholdCount = requestCount + requestCount / 8;
-      if (isCongested) {
-        growthEndNs = nowNs + GROWTH_PERIOD_NS;
-        isExhausted |= waitNs > MAX_BURST_NS;
-      }
     }
   }
 }

@@ -19,9 +19,9 @@ final class LatencyTarget {
   /** Per tick. The usual latency doubles in 45 s, so it follows a cluster but not a surge. */
   private static final double USUAL_LATENCY_GROWTH = 1.0003;
 
-  // A probe lasts for at least a second, and this many successes.
+  // A probe lasts for at least a second, and for more successes than start in one round trip.
   private static final int PROBE_TICK_COUNT = 50;
-  private static final int MIN_PROBE_COUNT = 8;
+  private static final int MIN_PROBE_COUNT = 12;
 
   /** Less than the time for which a {@link Permit} can hold its slot, or no request were late. */
   private static final double MAX_TARGET_NS = 1.5e9;
@@ -38,6 +38,11 @@ final class LatencyTarget {
   double getValueNs(boolean isRecovering) {
     double delayNs = isRecovering ? MAX_DELAY_NS : USUAL_LATENCY_MULTIPLIER * usualLatencyNs;
     return Math.min(MAX_TARGET_NS, minLatencyNs + Math.clamp(delayNs, MIN_DELAY_NS, MAX_DELAY_NS));
+  }
+
+  /** Returns whether the endpoint is too slow for any target, even without a queue. */
+  boolean isUnreachable() {
+    return minLatencyNs + MAX_DELAY_NS > MAX_TARGET_NS;
   }
 
   void recordSuccess(double latencyNs, boolean isReported) {

@@ -22,6 +22,9 @@ public final class Permit {
   Permit(EndpointQueue queue, long nowNs) {
     this.queue = queue;
     this.startNs = nowNs;
+    if (queue.hasHandlerQueue(nowNs)) {
+      recordCongestion(CongestionSource.QUEUE);
+    }
   }
 
   /** Records that the request has met congestion at a {@link CongestionSource}. */
@@ -39,7 +42,7 @@ public final class Permit {
     if (status == Status.OVERLOADED) {
       recordCongestion(CongestionSource.QUEUE);
     }
-    queue.recordOutcome(status, nowNs - startNs, isReported);
+    queue.recordOutcome(status, nowNs - startNs, isReported, nowNs);
     if (hasSlot) {
       hasSlot = false;
       queue.releaseSlot(nowNs - startNs, isReported, /* isFinished= */ true, nowNs);
@@ -52,9 +55,9 @@ public final class Permit {
     long ageNs = nowNs - startNs;
     if (hasSlot && ageNs >= SLOT_TIMEOUT_NS) {
       if (isStalled) {
-        queue.recordStall(nowNs);
+        queue.recordFault(nowNs);
       }
-      if (!isReported || ageNs >= REPORTED_SLOT_TIMEOUT_NS) {
+      if (!isReported || (ageNs >= REPORTED_SLOT_TIMEOUT_NS && !queue.hasHandlerQueue(nowNs))) {
         hasSlot = false;
         queue.releaseSlot(ageNs, isReported, /* isFinished= */ false, nowNs);
       }

@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime.admission;
 
-import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Manager;
 
@@ -16,7 +15,9 @@ public final class QueueDelayMonitor {
   private static final long QUEUEING_DELAY_NS = 10_000_000;
 
   private static final long CONGESTION_DELAY_NS = 20_000_000;
-  private static final long OVERLOAD_DELAY_NS = 100_000_000;
+
+  /** By criticality rank. */
+  private static final long[] OVERLOAD_DELAYS_NS = {100_000_000, 400_000_000, 1_200_000_000};
 
   // Loop delays fill a leaky bucket, which drains at a third of real time.
   private static final int BUCKET_DRAIN_DIVISOR = 3;
@@ -56,8 +57,8 @@ public final class QueueDelayMonitor {
   }
 
   /** Returns whether to shed even calls from other services, for which work was already spent. */
-  public boolean isOverloaded(Criticality criticality) {
-    return standingDelayNs > OVERLOAD_DELAY_NS * Tolerance.of(criticality).delayFactor();
+  public boolean isOverloaded(int criticalityRank) {
+    return standingDelayNs > OVERLOAD_DELAYS_NS[criticalityRank];
   }
 
   /**

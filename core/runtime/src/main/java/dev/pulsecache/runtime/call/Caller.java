@@ -274,6 +274,7 @@ public final class Caller {
             new ExecutionMode.ReadOnly(CacheUse.ON),
             deadlineNs,
             null,
+            /* criticalityRank= */ 0,
             _ -> resend.congestionListener().run());
     Callee callee = callees.get(key.getEndpoint());
     if (callee == null) {

@@ -246,7 +246,8 @@ final class Connection implements LinkListener {
             exchange.prepareAttempt(),
             timeoutNs,
             exchange.traceContext,
-            protocolLink.pollClockSample(nowNs)));
+            protocolLink.pollClockSample(nowNs),
+            hasWireVersion4() ? exchange.criticalityRank : 0));
     if (ping.isDelayed()) {
       reportCongestion(exchange);
     }
@@ -255,10 +256,14 @@ final class Connection implements LinkListener {
 
   /** Returns false while the link's wire version is unknown. */
   boolean trySendCancel(long requestId) {
-    if (link.wasEstablished() && link.getWireVersion() >= ClusterVersion.V2.getWireVersion()) {
+    if (hasWireVersion4()) {
       link.send(new Frame.Cancel(requestId));
     }
     return link.wasEstablished();
+  }
+
+  private boolean hasWireVersion4() {
+    return link.wasEstablished() && link.getWireVersion() >= ClusterVersion.V2.getWireVersion();
   }
 
   private void sendUnsentWrites(long nowNs) {

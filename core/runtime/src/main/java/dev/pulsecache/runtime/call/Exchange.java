@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange implements Route.DeferredCall {
   final RequestKind kind;
   final @Nullable String traceContext;
+  final int criticalityRank;
 
   /** The id of the newest attempt on its link. */
   long requestId;
@@ -68,6 +69,7 @@ final class Exchange implements Route.DeferredCall {
     this.kind = kind;
     this.congestionListener = policy.congestionListener();
     this.traceContext = traceContext;
+    this.criticalityRank = policy.criticalityRank();
     this.caller = caller;
     this.routingHash = routingHash;
     this.route = route;

@@ -57,7 +57,7 @@ public final class Admission {
   @Nullable Outcome findRefusal(IncomingRequest request) {
     QueueDelayMonitor queueDelay = request.endpoint.queueDelay;
     // A client's request has just been admitted, with this delay taken into account.
-    if (queueDelay.isOverloaded(request.endpoint.getEndpoint().getCriticality())
+    if (queueDelay.isOverloaded(request.getCriticalityRank())
         && !(request instanceof ClientRequest)
         && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
         && queueDelay.isSheddable(request.frame)) {

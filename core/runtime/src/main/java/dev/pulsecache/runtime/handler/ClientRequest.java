@@ -2,11 +2,13 @@ package dev.pulsecache.runtime.handler;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.admission.EndpointQueue;
 import dev.pulsecache.runtime.admission.Permit;
+import dev.pulsecache.runtime.admission.RequestCriticality;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.transport.IoLoop;
 import java.util.function.Consumer;
@@ -44,6 +46,14 @@ final class ClientRequest extends IncomingRequest implements AdmissionController
     } else {
       loop.execute(() -> queue.admitRequest(this, arrivalNs, frame.timeoutNs()));
     }
+  }
+
+  @Override
+  int getCriticalityRank() {
+    Criticality criticality = options.criticality();
+    return criticality == null
+        ? super.getCriticalityRank()
+        : RequestCriticality.getRank(criticality);
   }
 
   /** A write has its effect without a client. */

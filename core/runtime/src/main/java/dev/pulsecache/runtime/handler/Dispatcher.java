@@ -185,10 +185,7 @@ public final class Dispatcher {
       // The link's delay includes that pause, if it has been measured.
       long pauseNs = caller.getMaxReadDelayNs(nowNs);
       long timeoutNs = frame.timeoutNs() - Math.max(0, pauseNs - link.getLastWriteDelayNs());
-      var write =
-          new Frame.Request(
-              frame.requestId(), frame.kind(), frame.key(), timeoutNs, frame.traceContext());
-      var request = new PeerRequest(endpoint, write, nowNs, link, span);
+      var request = new PeerRequest(endpoint, frame.withTimeout(timeoutNs), nowNs, link, span);
       if (timeoutNs > 0) {
         submit(request);
       } else {
@@ -268,7 +265,13 @@ public final class Dispatcher {
         request instanceof PeerRequest peer && peer.span != null
             ? peer.span.getTraceContext()
             : frame.traceContext();
-    var policy = new CallPolicy(mode, deadlineNs, traceContext, request::reportCongestion);
+    var policy =
+        new CallPolicy(
+            mode,
+            deadlineNs,
+            traceContext,
+            request.getCriticalityRank(),
+            request::reportCongestion);
     long startNs = expected == null ? 0 : clock.getMonotonicNs();
     startHandler(
         endpoint,
@@ -330,6 +333,7 @@ public final class Dispatcher {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
     admission.tick(nowNs, services.scheduler().getLoopDelayNs());
+    admissionController.recordResultCount(manager.countCachedRecords());
     admissionController.tick(nowNs);
   }
 

@@ -9,6 +9,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
+import dev.pulsecache.runtime.admission.RequestCriticality;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.ResponseBudget;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,13 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
 
   private boolean isAwaited() {
     return !isDone && !isAbandoned();
+  }
+
+  /** Returns the higher of the caller's and the endpoint's criticality. Its calls inherit it. */
+  int getCriticalityRank() {
+    return Math.max(
+        frame.criticalityRank(),
+        RequestCriticality.getRank(endpoint.getEndpoint().getCriticality()));
   }
 
   /** Counts the argument until {@link #finishWork}. Returns its refusal, or null. */

@@ -36,6 +36,7 @@ class CriticalityTest {
   private final Traffic checkouts = new Traffic("front.buy", Criticality.HIGH, 4);
   private List<AdmissionController> gateways = createGateways(2);
   private long serverFreeNs;
+  private boolean isServerPaused;
 
   @ParameterizedTest
   @CsvSource({"2, 1.3", "2, 2", "2, 4", "40, 1.3", "40, 2", "40, 4"})
@@ -109,6 +110,45 @@ class CriticalityTest {
     assertThat(reads.countCalls()).isGreaterThan(18 * CAPACITY_PER_S);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 1.3", "2, 4", "40, 2"})
+  void shedsBehindAProxyWithAConnectionLimit(int gatewayCount, double loadFactor) {
+    gateways = createGateways(gatewayCount);
+    reads.maxOpenCount = 4096;
+    offerMix(0.7, 3000);
+    offerMix(loadFactor, 4000);
+
+    offerMix(loadFactor, 5000);
+
+    assertThat(reads.getP99Ms()).isLessThan(100);
+  }
+
+  @Test
+  void refusesNothingWhileAnEmptiedCacheRefills() {
+    gateways.forEach(gateway -> gateway.recordResultCount(100_000));
+    offerMix(0.5, 3000);
+    gateways.forEach(gateway -> gateway.recordResultCount(0));
+
+    for (double loadFactor : new double[] {2, 1.5, 1.2, 0.8, 0.5, 0.5, 0.5}) {
+      offerMix(loadFactor, 1000);
+      assertThat(reads.refusalCount).isZero();
+    }
+  }
+
+  @Test
+  void refusesNothingAfterEveryRequestHasStalledForTwoSeconds() {
+    offerMix(0.7, 3000);
+    serverFreeNs = clock.nowNs + 2000 * MILLISECOND_NS;
+    isServerPaused = true;
+    offerMix(0.7, 2000);
+    assertThat(streams).allMatch(stream -> stream.refusalCount == 0);
+    isServerPaused = false;
+
+    offerMix(0.7, 10_000);
+
+    assertThat(streams).allMatch(stream -> stream.refusalCount == 0);
+  }
+
   @Test
   void waitingRequestDoesNotStartAfterItsClientHasLeft() {
     serverFreeNs = 1000 * MILLISECOND_NS;
@@ -164,6 +204,8 @@ class CriticalityTest {
     double ratePerS;
     double dueCount;
     int refusalCount;
+    int openCount;
+    int maxOpenCount = Integer.MAX_VALUE;
     boolean isAbandoned;
     boolean isClosedLoop;
 
@@ -192,11 +234,15 @@ class CriticalityTest {
     }
 
     void sendRequest() {
+      if (openCount >= maxOpenCount) {
+        return;
+      }
       EndpointQueue queue =
           gateways.get(random.nextInt(gateways.size())).getQueue(endpointName, criticality);
       if (queue.checkFull()) {
         refusalCount++;
       } else {
+        openCount++;
         queue.announceRequest();
         queue.admitRequest(new Request(), clock.nowNs, 5000 * MILLISECOND_NS);
       }
@@ -222,6 +268,7 @@ class CriticalityTest {
 
       private void callServer(Permit permit, int remainingCount) {
         if (remainingCount == 0) {
+          openCount--;
           latenciesMs.add((clock.nowNs - arrivalNs) / MILLISECOND_NS);
           permit.finishRequest(Status.OK);
           if (isClosedLoop) {
@@ -229,7 +276,9 @@ class CriticalityTest {
           }
           return;
         }
-        if (serverFreeNs - clock.nowNs > 10 * MILLISECOND_NS) {
+        if (isServerPaused) {
+          permit.recordCongestion(CongestionSource.LEASE);
+        } else if (serverFreeNs - clock.nowNs > 10 * MILLISECOND_NS) {
           permit.recordCongestion(CongestionSource.QUEUE);
         }
         serverFreeNs = Math.max(serverFreeNs, clock.nowNs) + SERVICE_NS;
@@ -239,6 +288,7 @@ class CriticalityTest {
 
       @Override
       public void refuseWork() {
+        openCount--;
         refusalCount++;
       }
 

@@ -22,8 +22,9 @@ class QueueDelayMonitorTest {
     var request =
         new Frame.Request(
             1, RequestKind.READ, new CallKey("leaf.get", new byte[0]), TIMEOUT_NS, null);
-    assertThat(monitor.isOverloaded(Criticality.NORMAL) && monitor.isSheddable(request))
-        .isEqualTo(isShedExpected);
+    assertThat(monitor.isOverloaded(0) && monitor.isSheddable(request)).isEqualTo(isShedExpected);
+    assertThat(monitor.isOverloaded(RequestCriticality.getRank(Criticality.CRITICAL)))
+        .isEqualTo(iterationMs > 1200);
   }
 
   @ParameterizedTest

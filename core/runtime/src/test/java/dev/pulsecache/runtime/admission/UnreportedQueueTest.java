@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission in simulated time, in front of a callee that reports no congestion. */
-class BacklogLimitTest {
+class UnreportedQueueTest {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final int TIMEOUT_MS = 5000;
 
