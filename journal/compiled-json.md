@@ -52,4 +52,4 @@ and this was a second implementation of the format of every stored row. `e51a5ee
 What remains is the path that encodes once and compares, so a cached value shares its bytes from its first hit, and a value that missed does not. The loss is at most the 14 points of the profile above.
 The new compiler options already halve Jackson's time for large values. **No cluster run has measured this combination.**
 
-The next options, none of which has been tried, are the same method-handle bindings on Jackson's streaming parser and generator, Jackson's Blackbird module, and DSL-JSON. The table above is their target.
+[Libraries](codec-libraries.md) later recovered a part of the loss.

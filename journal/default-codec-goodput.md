@@ -1,6 +1,6 @@
 # Goodput with the default codec
 
-**Every candidate row below includes a codec that was [later removed](compiled-json.md#why-the-codec-was-removed), so none describes the present code.**
+**Every candidate row below includes a codec that was [later removed](compiled-json.md#why-the-codec-was-removed), so none describes the present code.** [A later entry](library-codec-goodput.md) does, and settles the list at the end.
 
 ## Method
 

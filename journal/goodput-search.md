@@ -77,3 +77,8 @@ do not report allocation stalls. Both work from outside, and so for any build.
 Putting an old build's jars under today's launcher would give it today's JVM options, which are part of what is compared. `--server-build` therefore calls
 that build's own `pulse up --workload`. It relies on the state directory, the two benchmark routes and the reply format, which have not changed since 5fae9a3.
 
+
+## A search of fixed length
+
+Six full searches do not fit in an hour, so `--probes N` omits the error limit and runs N probes of 30 s after the warm-up. A run takes about 68 s beyond its warm-up and probes. Its ramp takes half of the
+warm-up, because refusals of a cold cluster would lower the rate further than the remaining probes can raise it. Two probes are too few: [one such search](library-codec-goodput.md#result) overshot and failed both.

@@ -129,3 +129,34 @@ next suspect; a short scheduler slice for the loops (`sched_setattr`) is untried
 
 Letting the young generation shrink to 8 MiB with a 5 ms goal shortened the median pause from 6.7 to 6.2 ms behind two gateways, raised the
 total by a third, and did not change the p99. It was not kept. A gateway promotes 3 KB per request, mostly bodies.
+
+## Immediate promotion
+
+Near its goodput, a gateway spent 3% of the time in young collections, and the read p99 was the limit that failed first. Six gateways had equal traffic in one cluster (the storefront merged by depth,
+4,000 requests/s on five cores), for about 100 s. Each figure is one process:
+
+| Tenuring threshold | Pauses | Mean pause, ms | Their sum, ms | Growth of the heap, MiB |
+|---|--:|--:|--:|--:|
+| 1 | 40, 40, 41 | 5.6, 6.1, 5.8 | 224, 244, 238 | 114, 111, 113 |
+| **0** | 36, 36, 34 | 4.9, 5.3, 4.5 | 176, 191, 153 | 131, 133, 98 |
+
+The last gateway probably collected its old generation meanwhile. Requests in flight now become old garbage, which is at most the survivor space, 6 MB, per collection more than before. The effect on goodput was not measured.
+
+Other options, with one gateway each in an earlier run of that cluster at 3,200 requests/s:
+
+| Option | Compilers, s | Application CPU, samples | Mean pause, ms |
+|---|--:|--:|--:|
+| None | 17.7 | 2,182 | 6.6 |
+| No unrolling, peeling, unswitching or vectorizing of loops | 16.7 | 2,175 | 6.9 |
+| Tenuring threshold 0 | 17.1 | 2,214 | 5.5 |
+| That, with one collector thread | 17.5 | 2,128 | 9.5 |
+| The JVM's default inlining | 33.3 | 2,279 | 6.6 |
+| Branch profiles | 15.9 | 2,115 | 6.1 |
+
+So no option shortens the warm-up by much. In the first 30 s of traffic of a cold storefront on ten cores, the compilers took 68% of the CPU time, and then 44%, 31% and 12% in each further 30 s. C2 is five
+sixths of that. [A lower priority from the start](leader-takeover.md) had prolonged the overload. The start-up cache holds no compiled code, so it does not help here either.
+
+## The start-up cache of `pulse run`
+
+The training run now belongs to the product, and `AotCacheTest` starts a JVM that must load the cache. `pulse run` uses a cache but never creates one: that takes longer than a start, and a container would pay it every time.
+The container image has no cache.

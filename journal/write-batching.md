@@ -45,3 +45,18 @@ returns within 40 ms. That is a lower bound: 45 real hosts sent about 640,000 pa
 | Hold frames that nobody waits for | Not built: 1% of the packets, for up to 50 ms of lease at each level. |
 | One connection per pair of hosts | Not built. At 100 µs a packet it saves 43 or 23 µs per write. But processes cannot share a socket, and a relay at each end adds two local hops, which [cost](../docs/performance.md#links-and-tls) 21 to 99 µs unbatched. A relay's failure would also close every link of its host. |
 | Batch responses too, 3 ms apart | Not kept. Writes between hosts fell from 4.40 to 4.27 per request, with no less CPU time in the processes. At 130,000/s it served 1.5% more. It holds bodies outside flow control, and its delay counts as transit time in admission. |
+
+## Pure acknowledgements
+
+On 45 machines at 36,000 requests/s, with caches that were still filling, 184,000 calls a second and their responses were 83% of the frames, and took most of 272,000 socket writes. A fan-out already
+is one write for each instance that it calls. What the link layer can still save is TCP's own packets.
+
+Linux delays an acknowledgement only while it considers a connection interactive, and ends that mode whenever the 40 ms timer fires. On a sparse link it therefore acknowledges each response as soon as it is read.
+Setting `TCP_QUICKACK` to 0 before each write restores the mode. Four real links per rate over loopback TCP, with Poisson requests and responses after 0 to 30 ms, for 30 s, one run:
+
+| Packets per 100 writes, at calls per second and link | 3 | 10 | 30 | 100 |
+|---|--:|--:|--:|--:|
+| Before | 152 | 148 | 133 | 126 |
+| **With the option** | 145 | 136 | 127 | 126 |
+
+It costs one system call per write, and nothing on Unix sockets. The remaining acknowledgements follow 40 ms without a frame, or, probably, two writes in one direction. The gain was not measured across machines.

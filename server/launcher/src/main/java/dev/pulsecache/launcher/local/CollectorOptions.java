@@ -22,8 +22,8 @@ final class CollectorOptions {
           "-XX:+ExplicitGCInvokesConcurrent");
 
   /**
-   * An object that survives a young collection is usually cached, so it is promoted early. A young
-   * generation that shrinks under overload would promote every request in flight.
+   * An object that survives a young collection is usually cached, so it is copied only once. A
+   * young generation that shrinks under overload would promote every request in flight.
    */
   private static final List<String> G1_OPTIONS =
       List.of(
@@ -31,7 +31,7 @@ final class CollectorOptions {
           "-XX:MaxGCPauseMillis=10",
           "-XX:G1NewSizePercent=15",
           "-XX:MaxNewSize=48m",
-          "-XX:MaxTenuringThreshold=1");
+          "-XX:MaxTenuringThreshold=0");
 
   /**
    * Shenandoah pauses for about 1 ms instead of 10 to 30. It is not the default, because its

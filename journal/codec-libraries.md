@@ -1,0 +1,48 @@
+# A faster default codec from libraries
+
+## Problem
+
+After [the hand-written codec was removed](compiled-json.md#why-the-codec-was-removed), decoding took 10.1% of the storefront's CPU time, encoding 7.4%, measuring decoded
+values 1.5% and binding query parameters 0.8%. In a gateway's main loop, the first two were 45%. Stored rows and HTTP responses had to keep their bytes.
+
+## Options
+
+CPU time in µs for the benchmark's response record, as encoding / decoding, with the servers' compiler options. Each is the best of ten rounds in one JVM, on a busy Intel virtual machine.
+Equal encoders differed by up to 50% there, so **only differences in decoding of that size mean anything**.
+
+| | 184 B | 7.8 KB | 48 KB |
+|---|--:|--:|--:|
+| Jackson 3.3, default settings | 1.1 / 3.2 | 34 / 131 | 253 / 628 |
+| With the canonical settings, as before | 1.2 / 3.4 | 45 / 127 | 165 / 578 |
+| **And Blackbird** | 1.3 / 2.5 | 39 / 60 | 302 / 355 |
+| Blackbird and the fast writer of doubles | 1.0 / 2.1 | 33 / 59 | 198 / 377 |
+| Blackbird and thread-local buffers | 1.6 / 1.7 | 47 / 72 | 299 / 436 |
+| Smile | 0.7 / 2.5 | 17 / 78 | 151 / 558 |
+| Smile and Blackbird | 1.3 / 2.3 | 21 / 38 | 131 / 175 |
+| CBOR and Blackbird | 1.5 / 2.1 | 24 / 47 | 157 / 223 |
+| DSL-JSON 2.0.2, bound at run time | 0.9 / 1.0 | 38 / 37 | 207 / 225 |
+
+| Option | Outcome |
+|---|---|
+| **Blackbird, for plain types** | Chosen. It generates a reader and a writer for each record. Stock Jackson also creates a spreading method handle for every record that it constructs. |
+| Readers and writers that are bound once | The codec had them already. |
+| The fast writer of doubles | Not used. Its gain is within the noise, and it would need a proof that every double keeps its bytes. |
+| Thread-local buffers | Not used. Each handler run has a new virtual thread, so they would never be reused. |
+| Smile or CBOR on links | Not used. A gateway would have to convert every page to JSON, where it now passes the callee's array on. |
+| DSL-JSON | Not used. It decodes fastest, but rows, client input and types that are not plain need Jackson. Two libraries would then define one format, with its rules for missing and unknown fields. |
+
+Blackbird is a dependency of the server and not of the API. Spring Boot registers every Jackson module on the class path in the application's own mapper, and manages an older version of it. For the same
+reason, an application's class loader does not list it. `PlainJsonTest` compares the mappers with and without it on random values and on 20,000 mutated documents.
+
+## Work that is avoided
+
+| Change | Reason |
+|---|---|
+| A value that missed shares its bytes too | A gateway kept the callee's page and its own identical result as two arrays. The value is still encoded, for the comparison. |
+| A small value counts at its upper bound while the handlers' budget is nearly empty | Measuring visits every object by reflection. The bound is never below the measured size. |
+| Query parameters and lossless components are inspected once per type | Each request had parsed the annotations of its record. |
+
+Encoding on a miss could be skipped if the response carried a fingerprint of the callee's type. That is at most a tenth of a gateway's main loop and 2% of the cluster, and needs a new field in
+every cached response. It was not built. Forwarding without that proof would pass on a field that the gateway's type omits on purpose.
+
+[Goodput with library codecs](library-codec-goodput.md#each-change) has the effect of each change in a cluster.
