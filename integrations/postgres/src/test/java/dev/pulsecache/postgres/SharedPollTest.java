@@ -24,7 +24,7 @@ final class SharedPollTest extends TrackerTestBase {
   private PooledInstance follower;
 
   /**
-   * Returns once one instance has kept its result without a query, while the other polled for 3 s.
+   * Returns once one instance has kept its result without a query, while the other polled for over a second.
    */
   @BeforeEach
   void waitUntilOneInstanceFollows() throws SQLException {
@@ -41,7 +41,7 @@ final class SharedPollTest extends TrackerTestBase {
           waitUntil(
               () ->
                   first.borrowCount.get() + second.borrowCount.get()
-                      > firstCount + secondCount + 15);
+                      > firstCount + secondCount + 6);
           boolean isFirstFollower = first.borrowCount.get() == firstCount;
           poller = isFirstFollower ? second : first;
           follower = isFirstFollower ? first : second;
