@@ -115,18 +115,7 @@ public final class OriginManager extends Manager {
    * RequestKind#READ} causes bookkeeping.
    */
   public void read(GrantorLink link, Frame.Request request, byte[] key, OriginRead source) {
-    Runnable start =
-        () -> startRead(link, request, source, () -> blockedKeys.find(key), () -> toResultKey(key));
-    if (request.kind() != RequestKind.READ
-        || !unloggedBarriers.tryDelayRead(key, () -> source.scheduleAnswer(start))) {
-      start.run();
-    }
-  }
-
-  /** Returns whether a read of {@code key} has been saved since the last write of that key. */
-  public boolean hasValidResult(byte[] key) {
-    CallRecord result = grantor.results.findRecord(toResultKey(key));
-    return result != null && result.isValid();
+    startRead(link, request, source, () -> blockedKeys.find(key), () -> toResultKey(key));
   }
 
   /** Like {@link #read}, for a scan. Its result covers only the range that it has read. */

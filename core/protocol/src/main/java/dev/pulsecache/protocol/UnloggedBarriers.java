@@ -9,11 +9,6 @@ public interface UnloggedBarriers {
     return false;
   }
 
-  /** Returns false, or returns true and runs {@code read} when {@code key} may be unblocked. */
-  default boolean tryDelayRead(byte[] key, Runnable read) {
-    return false;
-  }
-
   /** Returns whether {@code key} may have a change that {@link OriginState} lacks. */
   default boolean mayHaveChangedKey(byte[] key) {
     return false;

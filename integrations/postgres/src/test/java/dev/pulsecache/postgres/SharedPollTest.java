@@ -24,7 +24,8 @@ final class SharedPollTest extends TrackerTestBase {
   private PooledInstance follower;
 
   /**
-   * Returns once one instance has kept its result without a query, while the other polled for over a second.
+   * Returns once one instance has kept its result without a query, while the other polled for over
+   * a second.
    */
   @BeforeEach
   void waitUntilOneInstanceFollows() throws SQLException {

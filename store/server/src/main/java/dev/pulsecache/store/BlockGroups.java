@@ -34,11 +34,10 @@ final class BlockGroups implements UnloggedBarriers {
   /** The shard's writes wait for the reclaims, so a dead writer must not delay those for long. */
   private static final long RECLAIM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Member(WriteBarrier barrier, ReadDelays.Delay delay, CompletableFuture<WriteReply> reply) {
+  private record Member(WriteBarrier barrier, CompletableFuture<WriteReply> reply) {
     void release() {
       reply.complete(NOT_OPEN);
       barrier.release();
-      delay.endDelay();
     }
   }
 
@@ -47,7 +46,6 @@ final class BlockGroups implements UnloggedBarriers {
   private final StoreContext context;
   private final OriginManager manager;
   private final ShardLayout layout;
-  private final ReadDelays readDelays;
   private final Map<RowKey, OpenGroup> ownGroups = new HashMap<>();
   private final Map<RowKey, Integer> partitionsByForeignGroup = new HashMap<>();
   private final List<Runnable> deferredReclaims = new ArrayList<>();
@@ -58,7 +56,6 @@ final class BlockGroups implements UnloggedBarriers {
     this.context = context;
     this.manager = manager;
     this.layout = layout;
-    this.readDelays = new ReadDelays(context.clock(), context.loop());
     rows.scanPrefix(ExternalBlocks.PREFIX)
         .forEach(
             row -> {
@@ -135,8 +132,6 @@ final class BlockGroups implements UnloggedBarriers {
     long startNs = context.clock().getMonotonicNs();
     long initialGrantCount = manager.getNotifiedGrantCount();
     var reply = new CompletableFuture<WriteReply>();
-    // Another key is unlikely to be read, or is written too often to be saved after this commit.
-    ReadDelays.Delay delay = readDelays.beginDelay(keys.stream().filter(manager::hasValidResult).toList());
     WriteBarrier barrier =
         manager.beginWrite(
             keys,
@@ -145,12 +140,7 @@ final class BlockGroups implements UnloggedBarriers {
               reply.complete(SUCCESS);
             });
     context.metrics().recordFanOut(manager.getNotifiedGrantCount() - initialGrantCount);
-    return new Member(barrier, delay, reply);
-  }
-
-  @Override
-  public boolean tryDelayRead(byte[] key, Runnable read) {
-    return readDelays.tryDelayRead(key, read);
+    return new Member(barrier, reply);
   }
 
   @Override

@@ -30,7 +30,8 @@ final class ReportTimeTest {
   void followerDatesEveryReportBeforeItsPoll(@TempDir Path directory) throws InterruptedException {
     try (var cluster = new StoreCluster(directory, 1, Map.of("app", 1), Map.of(), _ -> {})) {
       var store = new StoreAccess(StoreClient.fromNode(cluster.getInstance("app-0")));
-      StoreCluster.waitUntil(() -> store.createBackgroundStore().get(Generation.TABLE.getKey(1L)).isEmpty());
+      StoreCluster.waitUntil(
+          () -> store.createBackgroundStore().get(Generation.TABLE.getKey(1L)).isEmpty());
       List<SharedPoll> instances = Stream.generate(() -> new SharedPoll(store)).limit(3).toList();
       var lastDatabases = new Session.Database[instances.size()];
       var random = new Random(1);
@@ -39,7 +40,8 @@ final class ReportTimeTest {
         int index = random.nextInt(instances.size());
         SharedPoll instance = instances.get(index);
         switch (random.nextInt(3)) {
-          case 0 -> lastDatabases[index] = recordPoll(instance, store, random.nextInt(10) == 0 ? 2 : 1);
+          case 0 ->
+              lastDatabases[index] = recordPoll(instance, store, random.nextInt(10) == 0 ? 2 : 1);
           case 1 -> instance.publishPoll();
           default -> {
             var _ = instance.readReport();
