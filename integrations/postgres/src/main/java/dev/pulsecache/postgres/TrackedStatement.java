@@ -7,6 +7,7 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.jdbc.Connections.SqlCloseable;
 import dev.pulsecache.postgres.jdbc.JdbcProxy;
 import dev.pulsecache.postgres.jdbc.Parameter;
+import dev.pulsecache.postgres.jdbc.PostgresDriver;
 import dev.pulsecache.postgres.jdbc.SqlAction;
 import dev.pulsecache.postgres.jdbc.UncacheableException;
 import dev.pulsecache.postgres.session.InternalQueries;
@@ -173,12 +174,24 @@ final class TrackedStatement extends JdbcProxy {
     int fetchSize = statement.getFetchSize();
     statement.setFetchSize(0);
     try (SqlCloseable _ = () -> statement.setFetchSize(fetchSize)) {
-      return connection.runInTransaction(execution);
+      return isBatch ? connection.runInTransaction(execution) : runWithCurrentPlan(execution);
     } catch (SQLException e) {
       if (isBatch || !AutoCommits.isRejectedInTransaction(sql, e)) {
         throw e;
       }
       return connection.runScript(execution);
+    }
+  }
+
+  /** The driver repeats a statement with an outdated plan only if no transaction is open. */
+  private Object runWithCurrentPlan(SqlAction<Object> execution) throws SQLException {
+    try {
+      return connection.runInTransaction(execution);
+    } catch (SQLException e) {
+      if (!PostgresDriver.isOutdatedPlan(e)) {
+        throw e;
+      }
+      return connection.runInTransaction(execution);
     }
   }
 

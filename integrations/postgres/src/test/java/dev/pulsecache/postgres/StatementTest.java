@@ -43,6 +43,26 @@ final class StatementTest extends TrackerTestBase {
     writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sign(id), cents FROM prices WHERE id = ?",
+        "UPDATE prices SET category = category || 'x' WHERE id = ? RETURNING length(category) - 11, cents"
+      })
+  void repeatsAutoCommitStatementWhosePlanIsOutdated(String sql) throws SQLException {
+    Connection session =
+        tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+    for (int count = 0;
+        count < 6;
+        count++) { // The driver prepares the fifth execution on the server.
+      var _ = TestSql.queryRows(session, sql, List.of("int:1"));
+    }
+
+    commitSql("ALTER TABLE prices ALTER cents TYPE text");
+
+    assertThat(TestSql.queryRows(session, sql, List.of("int:1"))).isEqualTo("1,100");
+  }
+
   @Test
   void runsAutoCommitWriteOnce() throws SQLException {
     var query = new Query("SELECT max(id) FROM orders");

@@ -88,6 +88,17 @@ public final class PostgresDriver {
     return (String) callGetter(message, MESSAGE_CLASS_NAME, "getDetail");
   }
 
+  /**
+   * Returns whether DDL has changed the result columns of a prepared statement. The driver prepares
+   * it again at its next execution.
+   */
+  public static boolean isOutdatedPlan(SQLException error) throws SQLException {
+    Object message =
+        callGetter(error, "org.postgresql.util.PSQLException", "getServerErrorMessage");
+    return "0A000".equals(error.getSQLState())
+        && "RevalidateCachedQuery".equals(callGetter(message, MESSAGE_CLASS_NAME, "getRoutine"));
+  }
+
   /** Returns the message and the {@code HINT} of a server's error, without its context. */
   public static String formatMessage(SQLException error) throws SQLException {
     Object message =
