@@ -263,7 +263,7 @@ public sealed interface Frame {
    * Grantor to holder: an outstanding request has met a congested process. Each caller passes it on
    * at once, so that the entry service admits less.
    *
-   * @param sourceId distinguishes that process from others
+   * @param sourceId has its top bit set for a stall, and clear for a queue
    */
   record Congestion(long requestId, int sourceId) implements Frame {}
 }

@@ -203,7 +203,6 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Makes a node from {@link #startClient} accept links, once its endpoints are added. */
   public void listen(Address linkAddress) throws IOException {
-    caller.getTransitMonitor().setOwnAddress(linkAddress);
     cordon.setLinkAddress(linkAddress);
     transport.listen(
         linkAddress.toSocketAddress(), TimedLink.wrapAcceptor(clock, inboundLinks::acceptLink));

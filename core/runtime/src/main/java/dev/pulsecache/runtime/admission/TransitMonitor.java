@@ -1,7 +1,5 @@
 package dev.pulsecache.runtime.admission;
 
-import dev.pulsecache.config.Address;
-
 /**
  * Detects queues between processes, which no event loop can observe. The <i>transit time</i> of a
  * call is its round trip without the callee's service time. Event loop only.
@@ -31,26 +29,10 @@ public final class TransitMonitor {
   private long meanNs;
   private long meanLatencyNs;
   private int delayedPermille;
-  private volatile int ownHostId;
-  private int lastDelayedHostId;
-
-  /** The consecutive delays of calls to that host. */
-  private long sameHostDelayCount;
-
   private long lastDelayNs;
-
-  /** Thread-safe. */
-  public void setOwnAddress(Address linkAddress) {
-    ownHostId = CongestionSource.computeHostId(linkAddress);
-  }
 
   public boolean isCongested(long nowNs) {
     return delayedPermille > MAX_DELAYED_PERMILLE && nowNs - lastDelayNs < 2 * PROCESS_WINDOW_NS;
-  }
-
-  /** Returns the {@link CongestionSource} of the delays: one peer's host, or else this one. */
-  public int getCongestionSource() {
-    return sameHostDelayCount >= MEAN_SMOOTHING_DIVISOR / 2 ? lastDelayedHostId : ownHostId;
   }
 
   /** Returns the moving average over all links. */
@@ -71,15 +53,6 @@ public final class TransitMonitor {
   /** The transit times of one link. */
   public final class LinkTransit {
     private final WindowedMinimum linkMinimum = new WindowedMinimum(LINK_WINDOW_NS);
-    private final int hostId;
-
-    public LinkTransit(Address peerAddress) {
-      this.hostId = CongestionSource.computeHostId(peerAddress);
-    }
-
-    public int getHostId() {
-      return hostId;
-    }
 
     public void recordTransit(long transitNs, long nowNs) {
       linkMinimum.addSample(transitNs, nowNs);
@@ -91,8 +64,6 @@ public final class TransitMonitor {
       boolean isDelayed = isDelayed(transitNs);
       delayedPermille += ((isDelayed ? 1000 : 0) - delayedPermille) / MEAN_SMOOTHING_DIVISOR;
       if (isDelayed) {
-        sameHostDelayCount = hostId == lastDelayedHostId ? sameHostDelayCount + 1 : 1;
-        lastDelayedHostId = hostId;
         lastDelayNs = nowNs;
       }
     }

@@ -313,7 +313,7 @@ public final class Caller {
       if (cached == null
           && manager.awaitEntry(execution.getKey(), entry -> continueExecution(execution, entry))) {
         for (Call<?> call : execution.getReads()) {
-          call.scope.policy.congestionListener().accept(CongestionSource.LEASE);
+          call.scope.policy.congestionListener().accept(CongestionSource.STALL);
         }
       } else {
         continueExecution(execution, cached);

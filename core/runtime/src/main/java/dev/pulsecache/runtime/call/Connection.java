@@ -102,7 +102,7 @@ final class Connection implements LinkListener {
     this.caller = caller;
     this.peer = peer;
     Address address = peer.getAddress();
-    this.transit = caller.transitMonitor.new LinkTransit(address);
+    this.transit = caller.transitMonitor.new LinkTransit();
     this.link =
         new BatchingLink(
             caller.transport.connect(
@@ -487,7 +487,7 @@ final class Connection implements LinkListener {
   }
 
   private void reportCongestion(Exchange exchange) {
-    exchange.reportCongestion(CongestionSource.markAsStall(transit.getHostId()));
+    exchange.reportCongestion(CongestionSource.STALL);
   }
 
   void tick(long nowNs) {

@@ -20,7 +20,6 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
-import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
@@ -175,9 +174,8 @@ public final class Dispatcher {
       if (span != null) {
         span.endWithHit();
       }
-      Integer congestionSourceId = findCongestionSource(endpoint, true, nowNs);
-      if (congestionSourceId != null) {
-        link.sendCongestionNotice(frame, congestionSourceId);
+      if (isCongested(endpoint, /* isPeerRequest= */ true, nowNs)) {
+        link.sendCongestionNotice(frame, CongestionSource.QUEUE);
       }
       link.sendResponse(frame, hit);
     } else if (endpoint.isWrite()) {
@@ -200,13 +198,9 @@ public final class Dispatcher {
    * Slow links are reported only to other instances. At an entry service they may just mean that
    * its own host is slow, and refusing requests would cost that host nearly as many packets.
    */
-  private @Nullable Integer findCongestionSource(
-      HostedEndpoint endpoint, boolean isPeerRequest, long nowNs) {
-    if (endpoint.queueDelay.isQueueing()) {
-      return CongestionSource.QUEUE;
-    }
-    TransitMonitor transit = caller.getTransitMonitor();
-    return isPeerRequest && transit.isCongested(nowNs) ? transit.getCongestionSource() : null;
+  private boolean isCongested(HostedEndpoint endpoint, boolean isPeerRequest, long nowNs) {
+    return endpoint.queueDelay.isQueueing()
+        || (isPeerRequest && caller.getTransitMonitor().isCongested(nowNs));
   }
 
   private static boolean mayUseCache(Frame.Request frame) {
@@ -214,10 +208,8 @@ public final class Dispatcher {
   }
 
   void submit(IncomingRequest request) {
-    Integer congestionSourceId =
-        findCongestionSource(request.endpoint, request instanceof PeerRequest, request.arrivalNs);
-    if (congestionSourceId != null) {
-      request.reportCongestion(congestionSourceId);
+    if (isCongested(request.endpoint, request instanceof PeerRequest, request.arrivalNs)) {
+      request.reportCongestion(CongestionSource.QUEUE);
     }
     Outcome refusal = admission.findRefusal(request);
     if (refusal == null) {
@@ -348,7 +340,7 @@ public final class Dispatcher {
     public void start(Coalescer.Execution<IncomingRequest> execution) {
       if (manager.awaitRenewal(
           execution.getKey(), renewed -> continueExecution(execution, renewed))) {
-        execution.getReads().forEach(read -> read.reportCongestion(CongestionSource.LEASE));
+        execution.getReads().forEach(read -> read.reportCongestion(CongestionSource.STALL));
       } else {
         runHandler(execution);
       }

@@ -95,10 +95,9 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     return endpoint.mode == CacheMode.OFF ? UnsavedReason.DISABLED : UnsavedReason.NOT_REQUESTED;
   }
 
-  /** Tells the entry service of the first queue, the first stall and the first slow link. */
+  /** Tells the entry service of the first queue and the first stall. */
   void reportCongestion(int sourceId) {
-    int kindBit =
-        sourceId == CongestionSource.QUEUE ? 1 : CongestionSource.isStall(sourceId) ? 2 : 4;
+    int kindBit = CongestionSource.isStall(sourceId) ? 2 : 1;
     if (!isDone && (reportedKindMask & kindBit) == 0) {
       reportedKindMask |= kindBit;
       sendCongestionNotice(sourceId);

@@ -210,7 +210,7 @@ class AdmissionControllerTest {
     offerLoad(1000);
     double limit = admission.getLimit();
     startCount = 0;
-    downstream = _ -> new Behavior(500, CongestionSource.markAsStall(2 + startCount % 10));
+    downstream = _ -> new Behavior(500, CongestionSource.STALL);
     offerLoad(400);
     assertThat(startCount).isLessThan(100);
     assertThat(admission.getLimit()).isGreaterThanOrEqualTo(limit);
@@ -226,7 +226,7 @@ class AdmissionControllerTest {
     offerLoad(1000);
     double limit = admission.getLimit();
     startCount = 0;
-    downstream = _ -> new Behavior(800, CongestionSource.markAsStall(2 + startCount % 10));
+    downstream = _ -> new Behavior(800, CongestionSource.STALL);
     offerLoad(700);
     assertThat(startCount).isLessThan(100);
     assertThat(admission.getLimit()).isGreaterThanOrEqualTo(limit);
@@ -252,7 +252,7 @@ class AdmissionControllerTest {
           }
         };
     runEachMillisecond(1000, client);
-    downstream = _ -> new Behavior(800, CongestionSource.markAsStall(2 + startCount % 10));
+    downstream = _ -> new Behavior(800, CongestionSource.STALL);
     runEachMillisecond(700, client);
 
     downstream = _ -> new Behavior(800, NO_QUEUE);

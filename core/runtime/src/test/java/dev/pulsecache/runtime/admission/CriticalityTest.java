@@ -85,7 +85,7 @@ class CriticalityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {CongestionSource.LEASE, CongestionSource.LEASE + 7})
+  @ValueSource(ints = {CongestionSource.STALL, CongestionSource.STALL + 7})
   void stalledRequestsDelayNoOthers(int sourceId) {
     offerMix(0.6, 3000);
     streams.forEach(stream -> stream.stallSourceId = sourceId);
@@ -277,7 +277,7 @@ class CriticalityTest {
           return;
         }
         if (isServerPaused) {
-          permit.recordCongestion(CongestionSource.LEASE);
+          permit.recordCongestion(CongestionSource.STALL);
         } else if (serverFreeNs - clock.nowNs > 10 * MILLISECOND_NS) {
           permit.recordCongestion(CongestionSource.QUEUE);
         }

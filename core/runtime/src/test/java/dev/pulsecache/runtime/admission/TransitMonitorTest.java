@@ -2,25 +2,19 @@ package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.config.Address;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TransitMonitorTest {
-  private static final Address OWN_ADDRESS = Address.ofLoopback(99);
-
   private final TransitMonitor monitor = new TransitMonitor();
   private final List<TransitMonitor.LinkTransit> links =
-      IntStream.rangeClosed(1, 4)
-          .mapToObj(port -> monitor.new LinkTransit(Address.ofLoopback(port)))
-          .toList();
+      IntStream.rangeClosed(1, 4).mapToObj(_ -> monitor.new LinkTransit()).toList();
   private long nowNs;
 
   @BeforeEach
   void recordUsualTransit() {
-    monitor.setOwnAddress(OWN_ADDRESS);
     recordCalls(1000, 2, 2, 2, 2);
   }
 
@@ -30,8 +24,6 @@ class TransitMonitorTest {
     assertThat(monitor.isCongested(nowNs)).isTrue();
     recordCalls(2000, 2, 150, 150, 150);
     assertThat(monitor.isCongested(nowNs)).isTrue();
-    assertThat(monitor.getCongestionSource())
-        .isEqualTo(CongestionSource.computeHostId(OWN_ADDRESS));
     recordCalls(100, 2, 2, 2, 2);
     assertThat(monitor.isCongested(nowNs)).isFalse();
   }
