@@ -83,7 +83,7 @@ At that share a row below is about one simulated second, so the run shows the st
 Congestion reports added 2.7 frames per request, of 15.7. Leases took 0.57. There were 120,000 links, of which 105,000 were leased and 43,000 led to the store; `store_db` and `price_db` had 34,600 of those.
 
 The run does not separate the causes of the evictions. The catalog has 80,000 products instead of 50,000, the second zone adds copies, and the instance counts and budgets are those for 400,000 requests/s. The next runs should give `product_card` more memory and
-instances, and then remove the second zone's share. The loss of a zone was not run at this size, and neither was a comparison of link counts with the last release.
+instances, and then remove the second zone's share. The loss of a zone was not run at this size, and neither was a comparison of link counts with the last release. [A later entry](holiday-capacity.md) has those next runs.
 
 ## What failed
 

@@ -40,6 +40,8 @@ public enum HeapShare {
   EXTERNAL_RESPONSES(16),
   /** HTTP/2 messages that are being received. */
   HTTP2_MESSAGES(16),
+  /** The frames of relayed HTTP/2 streams, in direct buffers. */
+  HTTP2_STREAMS(4),
   /** A sidecar's scans outside a request, at their highest expected size. */
   DETACHED_SCANS(1),
   /** The requests that a Spring application is serving. */

@@ -1,5 +1,6 @@
 package dev.pulsecache.sidecar.http2;
 
+import dev.pulsecache.config.HeapShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -64,9 +65,8 @@ public final class StreamBudget {
     }
   }
 
-  /** Has a quarter of the limit of direct memory, which by default equals that of the heap. */
   public StreamBudget() {
-    this(Runtime.getRuntime().maxMemory() / 4);
+    this(HeapShare.HTTP2_STREAMS.getBytes());
   }
 
   public StreamBudget(long limitBytes) {
