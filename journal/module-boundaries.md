@@ -38,6 +38,9 @@ For each candidate subpackage, a script counted the package-private types that w
 Only the messages separate cheaply, and they include `UnsavedReason`, which released integration types name. So nothing moved, and each
 `package-info.java` lists the parts in reading order.
 
+`postgres` was split later all the same, into eight internal subpackages, because its parts depend on each other in one direction. That made 216 declarations public. In `spring`, only the 13 classes that do not
+depend on a tracked run moved, at a cost of 42. Moving the rest would have cost 273, and left a reference cycle through the new packages.
+
 ## CI
 
 Maven tests a module after the tests of its dependencies, so `verify` took 12.5 minutes although its modules sum to 24 on four threads.

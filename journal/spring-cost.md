@@ -108,7 +108,21 @@ Not built: depending on all rows of a joined table that is rarely written. It wo
 
 ## Second result
 
-[performance.md](../docs/performance.md#spring-boot) has the table. Its machine served about half as many uncached requests as the one above, and gave lower ratios: 0.48
+Commit `4fcf674`, PostgreSQL 18, three alternating runs on an otherwise idle 8-core AMD EPYC virtual machine. The ideal cache is computed below.
+
+| Workload | No cache, requests/s | Hits | Ratio in each run | Target | Ideal cache | CPU µs per request, without and with the cache |
+|---|--:|--:|--:|---|--:|--:|
+| Endpoints without the annotation | 10,075 | | 0.93, 0.93, 0.92 | 0.97, **not met** | 1 | 628, 676 |
+| Misses only | 9,114 | 0% | 0.56, 0.78, 0.74 | 0.7, met in two runs | 1 | 700, 971 |
+| Writes only | 4,887 | | 0.48, 0.46, 0.49 | 0.7, **not met** | 1 | 1,105, 2,525 |
+| 50% reads | 5,501 | 2% | 0.51, 0.59, 0.55 | 0.8, **not met** | 1.2 | 1,062, 1,942 |
+| 70% reads | 6,083 | 64% | 0.59, 0.59, 0.60 | 0.8, **not met** | 1.5 | 969, 1,614 |
+| 85% reads | 7,156 | 81% | 0.90, 0.88, 0.94 | 1.3, **not met** | 2.2 | 836, 938 |
+| 95% reads | 7,737 | 92% | 1.51, 1.45, 1.57 | 0.8, met | 3.9 | 788, 505 |
+| Reads only | 8,767 | 100% | 6.92, 7.01, 6.87 | 0.8, met | 6.9 | 720, 118 |
+| 85% reads, through the chain of three services | 1,676 | 79% | 2.08, 1.87, 1.83 | 3, **not met** | | 3,792, 1,922 |
+
+This machine served about half as many uncached requests as the one above, and gave lower ratios: 0.48
 against 0.57 for writes, and 0.90 against 0.95 at 85% reads, although hits had risen from 75 to 81%. So the gain over the first machine's 0.47 to 0.60 compares
 different machines; the two versions were not alternated.
 
