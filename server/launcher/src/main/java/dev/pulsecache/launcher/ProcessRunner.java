@@ -79,12 +79,12 @@ public final class ProcessRunner {
     LauncherAttachment.applyToCurrentProcess();
     var stopRequest = new CountDownLatch(1);
     installSignalHandlers(stopRequest);
-    CompilerThreads.lowerPriorityAfterWarmUp();
     ProcessHeap.startThreads();
     Path clusterFile = Path.of(arguments[1]);
     var watcher = new ClusterFileWatcher(clusterFile);
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getOwnProcess(arguments[3], hasZone ? arguments[5] : null);
+    ThreadPriorities.select(config, processConfig).applyAfterWarmUp();
     ReplicaHistory history =
         processConfig instanceof ReplicaConfig replica
             ? new ReplicaHistory(
