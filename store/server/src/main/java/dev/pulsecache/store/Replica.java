@@ -278,7 +278,7 @@ final class Replica implements StateMachine {
     boolean isHandoverDue =
         preference.pollHandover(
             reachableIds,
-            log.hasRecentLeaderTimeout() || queueDelay.isCongested()
+            leaderTerm == null || log.hasRecentLeaderTimeout() || queueDelay.isCongested()
                 ? _ -> false
                 : not(log::isPeerDelayed),
             grantCount,

@@ -12,6 +12,8 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,10 @@ final class ElectionTrigger {
 
   /** Followers time out within a tick of each other. A longer preemption could block a majority. */
   private static final int MAX_PREEMPTION_TICKS = 3;
+
+  private static final Comparator<String> PRIORITY_ORDER =
+      Comparator.<String>comparingInt(id -> HashCommon.murmurHash3(id.hashCode()))
+          .thenComparing(Comparator.naturalOrder());
 
   private final String localId;
   private final Supplier<RaftNodeImpl> node;
@@ -146,7 +152,8 @@ final class ElectionTrigger {
 
   /**
    * Followers notice a crash at the same instant, and would split their votes. The one with the
-   * later log, or else the lower id, therefore repeats its own request in place of an answer.
+   * later log, or else the lower hash of its id, therefore repeats its own request in place of an answer. The
+   * id itself would give the leaders of all shards to the same zone.
    *
    * @return whether {@code request} must be dropped
    */
@@ -160,7 +167,7 @@ final class ElectionTrigger {
     var remote = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     boolean hasPriority =
         local.equals(remote)
-            ? localId.compareTo(MemberEndpoint.getIdOf(request.getSender())) < 0
+            ? PRIORITY_ORDER.compare(localId, MemberEndpoint.getIdOf(request.getSender())) < 0
             : remote.isBefore(local);
     if (hasPriority) {
       raft.preCandidate();
