@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.health;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,6 +32,12 @@ final class ReadReplay {
 
   /** The late share of a timely step, beyond that of the source's misses. */
   private static final double MAX_EXCESS_LATE_SHARE = 0.02;
+
+  /** An overloaded source, half of whose misses are late, would otherwise let any step pass. */
+  private static final double MAX_LATE_SHARE = 0.5;
+
+  /** A client would have got an error, whatever the source's latency. */
+  private static final double MAX_REFUSED_SHARE = 0.02;
 
   /** Later samples are no baseline, because the replay itself may slow the source's callees. */
   private static final long BASELINE_DURATION_NS = 1_000_000_000;
@@ -63,6 +70,7 @@ final class ReadReplay {
   private long stepEndNs;
   private int stepReadCount;
   private int stepLateCount;
+  private int stepRefusedCount;
   private int provenStepCount;
 
   /** {@code reader} runs a read as if a client had sent it, and passes on its outcome. */
@@ -138,6 +146,7 @@ final class ReadReplay {
         key,
         outcome -> {
           outstandingCount--;
+          stepRefusedCount += outcome.status() == Status.OVERLOADED ? 1 : 0;
           read.isTimely = ReadSampler.isTimely(outcome, clock.getMonotonicNs() - nowNs);
         });
   }
@@ -151,8 +160,10 @@ final class ReadReplay {
     if (stepReadCount == 0) {
       return;
     }
+    double maxLateShare = Math.min(MAX_LATE_SHARE, 2 * baselineLateShare + MAX_EXCESS_LATE_SHARE);
     // The one extra read keeps chance from failing a small step.
-    if (stepLateCount > 1 + stepReadCount * (2 * baselineLateShare + MAX_EXCESS_LATE_SHARE)) {
+    if (stepLateCount > 1 + stepReadCount * maxLateShare
+        || stepRefusedCount > 1 + stepReadCount * MAX_REFUSED_SHARE) {
       ratePerS = Math.max(MIN_RATE_PER_S, ratePerS / 2);
       provenStepCount = 0;
     } else {
@@ -161,5 +172,6 @@ final class ReadReplay {
     }
     stepReadCount = 0;
     stepLateCount = 0;
+    stepRefusedCount = 0;
   }
 }
