@@ -154,11 +154,6 @@ public final class FailureDomain {
     state = State.IMPAIRED;
   }
 
-  /** Forgets the slow round trips, because no further ones will be measured. */
-  void clearSuspicion() {
-    state = State.HEALTHY;
-  }
-
   boolean isSuspect(long nowNs) {
     return isImpaired() || (state == State.SUSPECT && nowNs < lastSlowNs + OBSERVATION_LIFETIME_NS);
   }

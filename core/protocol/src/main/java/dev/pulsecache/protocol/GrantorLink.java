@@ -168,10 +168,7 @@ public final class GrantorLink extends ProtocolLink {
         monitor.handlePong(pong, nowNs);
         renewLeaseIfDue(nowNs);
       }
-      case Frame.EndLease _ -> {
-        isLeased = false;
-        monitor.clearSlowness();
-      }
+      case Frame.EndLease _ -> isLeased = false;
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       case Frame.Witness announcement -> peerWitness = announcement;
       case Frame.Zone zone -> monitor.setZone(zone.name());

@@ -105,12 +105,6 @@ final class HolderMonitor {
     }
   }
 
-  /** A link without a lease is not pinged, so its last answer would count indefinitely. */
-  void clearSlowness() {
-    domain.clearSuspicion();
-    isOutlier = false;
-  }
-
   void handlePong(Frame.HolderPong pong, long nowNs) {
     isPingOutstanding = false;
     hasCallers = pong.hasCallers();
