@@ -53,7 +53,8 @@ class ZoneKnownIssuesTest {
             "faults: [{at_s: 8, duration_s: 4, action: partition, target: {type: hosts, share: 1}}]",
             "--meter=pulse.gateway.cut.off");
 
-    assertThat(report.requiredAt("/timeline/10/meters/pulse.gateway.cut.off").asInt()).isLessThan(3);
+    assertThat(report.requiredAt("/timeline/10/meters/pulse.gateway.cut.off").asInt())
+        .isLessThan(3);
   }
 
   @Test
@@ -62,7 +63,8 @@ class ZoneKnownIssuesTest {
       withExceptions = AssertionError.class)
   void readsStayFastWhileALeadersZonePauses() throws IOException {
     JsonNode report =
-        runSimulation("faults: [{at_s: 8, duration_s: 4, action: pause, target: {type: zone, index: 0}}]");
+        runSimulation(
+            "faults: [{at_s: 8, duration_s: 4, action: pause, target: {type: zone, index: 0}}]");
 
     assertThat(report.required("read_p99_ms").asDouble()).isLessThan(100);
   }
@@ -75,7 +77,12 @@ class ZoneKnownIssuesTest {
           Files.readString(Path.of("src/test/resources/catalog.yaml")),
           Stream.concat(
                   Stream.of(
-                      overlay.toString(), "--zones=3", "--hosts=6", "--shards=1", "--idle=1", "--threads=1"),
+                      overlay.toString(),
+                      "--zones=3",
+                      "--hosts=6",
+                      "--shards=1",
+                      "--idle=1",
+                      "--threads=1"),
                   Stream.of(options))
               .toArray(String[]::new));
     } catch (AssertionError e) {

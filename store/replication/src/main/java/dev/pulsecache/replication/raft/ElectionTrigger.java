@@ -152,8 +152,8 @@ final class ElectionTrigger {
 
   /**
    * Followers notice a crash at the same instant, and would split their votes. The one with the
-   * later log, or else the lower hash of its id, therefore repeats its own request in place of an answer. The
-   * id itself would give the leaders of all shards to the same zone.
+   * later log, or else the lower hash of its id, therefore repeats its own request in place of an
+   * answer. The id itself would give the leaders of all shards to the same zone.
    *
    * @return whether {@code request} must be dropped
    */

@@ -6,19 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
-class ThreadPrioritiesTest {
+class CompilerThreadsTest {
   /** In /proc/PID/stat, counted from the first field after the thread's name. */
   private static final int NICE_FIELD_INDEX = 16;
 
   /** The change cannot be undone, so it is made in a child JVM. */
-  @ParameterizedTest
-  @CsvSource({"REPLICA, 0, 0, 10", "INSTANCE, 0, 10, 10", "INSTANCE_BESIDE_REPLICA, 5, 15, 15"})
-  void lowersThePrioritiesOfTheThreads(String role, String main, String firstTier, String secondTier) throws Exception {
+  @Test
+  void lowersThePriorityOfOnlyTheCompilerThreads() throws Exception {
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -26,7 +22,7 @@ class ThreadPrioritiesTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "--class-path",
                 System.getProperty("java.class.path"),
-                getClass().getName(), role, main, firstTier, secondTier)
+                getClass().getName())
             .redirectErrorStream(true)
             .start();
     String output = new String(child.getInputStream().readAllBytes(), UTF_8);
@@ -37,26 +33,18 @@ class ThreadPrioritiesTest {
   public static void main(String[] arguments) throws IOException {
     int initialValue = readNiceValue("/proc/thread-self");
 
-    ThreadPriorities.valueOf(arguments[0]).applyToThreads();
+    CompilerThreads.lowerPriority(/* isReplica= */ true);
 
-    List<Integer> expectedValues =
-        Stream.of(arguments).skip(1).map(Integer::valueOf).map(value -> value == 0 ? initialValue : value).toList();
-    assertThat(
-            List.of(
-                readNiceValue("/proc/thread-self"),
-                readNiceValue(findThread("C1 Compiler")),
-                readNiceValue(findThread("C2 Compiler"))))
-        .isEqualTo(expectedValues);
-  }
+    assertThat(CompilerThreads.listThreadIds("C[12]"))
+        .extracting(threadId -> readNiceValue("/proc/self/task/" + threadId))
+        .containsExactlyInAnyOrder(initialValue, CompilerThreads.NICE_VALUE);
 
-  private static String findThread(String namePrefix) throws IOException {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      return threads
-          .filter(thread -> ThreadPriorities.readThreadName(thread).startsWith(namePrefix))
-          .findAny()
-          .orElseThrow()
-          .toString();
-    }
+    CompilerThreads.lowerPriority(/* isReplica= */ false);
+
+    assertThat(readNiceValue("/proc/thread-self")).isEqualTo(initialValue);
+    assertThat(CompilerThreads.listThreadIds("C[12]"))
+        .extracting(threadId -> readNiceValue("/proc/self/task/" + threadId))
+        .containsExactly(CompilerThreads.NICE_VALUE, CompilerThreads.NICE_VALUE);
   }
 
   private static int readNiceValue(String threadDirectory) throws IOException {

@@ -1,0 +1,67 @@
+package dev.pulsecache.launcher;
+
+import dev.pulsecache.transport.NativeThreads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers the priority of the JIT compiler's threads once the process has warmed up. A fault
+ * deoptimizes code in many processes at once, and their compilers would otherwise take half of a
+ * host's CPU time during the recovery. See journal/leader-takeover.md.
+ *
+ * <p>A replica's first-tier compiler keeps its priority. Only a leader runs the application's
+ * functions, so a new one interprets them while all its clients wait. See
+ * journal/zone-fault-timelines.md.
+ */
+final class CompilerThreads {
+  static final int NICE_VALUE = 10;
+
+  private static final Logger logger = LoggerFactory.getLogger(CompilerThreads.class);
+  private static final Duration WARM_UP_DURATION = Duration.ofMinutes(1);
+
+  private CompilerThreads() {}
+
+  static void lowerPriorityAfterWarmUp(boolean isReplica) {
+    Thread.ofPlatform()
+        .name("pulse-compiler-priority")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                Thread.sleep(WARM_UP_DURATION);
+                lowerPriority(isReplica);
+              } catch (IOException | InterruptedException e) {
+                logger.warn("Cannot lower the priority of the compiler threads", e);
+              }
+            });
+  }
+
+  static void lowerPriority(boolean isReplica) throws IOException {
+    listThreadIds(isReplica ? "C2" : "C[12]")
+        .forEach(threadId -> NativeThreads.setNiceValue(threadId, NICE_VALUE));
+  }
+
+  static List<Integer> listThreadIds(String compilerPattern) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      return threads
+          .filter(thread -> isCompilerThread(thread, compilerPattern))
+          .map(thread -> Integer.valueOf(thread.getFileName().toString()))
+          .toList();
+    }
+  }
+
+  private static boolean isCompilerThread(Path threadDirectory, String compilerPattern) {
+    try {
+      return Files.readString(threadDirectory.resolve("comm"))
+          .matches("(?s)" + compilerPattern + " CompilerThre.*");
+    } catch (IOException _) {
+      return false; // The thread has exited.
+    }
+  }
+}
