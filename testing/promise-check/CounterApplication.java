@@ -5,6 +5,7 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Counters that only increase, behind the diamond gateway -> left, right -> counters -> store. */
 public final class CounterApplication implements Application {
@@ -27,6 +29,9 @@ public final class CounterApplication implements Application {
   private static final long EXPIRY_PERIOD_MS = 500;
   private static final int NEW_ROW_KEY = 64;
   private static final long MAX_INITIAL_VALUE_DELAY_NS = 4_000_000;
+  private static final int PADDING_ROW_COUNT = 40;
+  private static final int EXPENSIVE_ITERATION_COUNT = 1_000_000;
+  private static final Table<Long> PADDING = Table.of("padding", Long.class);
   private static final Table<Long> COUNTERS = Table.of("counters", Long.class).withPartitionParts(1);
   private static final Table<Long> APPLY_COUNTS =
       Table.of("apply_counts", Long.class).withPartitionParts(1);
@@ -92,7 +97,53 @@ public final class CounterApplication implements Application {
       commitBatch(context, request, false);
       throw new IllegalStateException("injected failure after write " + request.id);
     });
+    addWrite("expect_batch", rightValue, CounterApplication::commitIfUnchanged);
+    addWrite("expensive_batch", rightValue, (context, request) -> {
+      consumeCpu(request);
+      return commitBatch(context, request, false);
+    });
     addRowCreation();
+    addLoadReads();
+  }
+
+  /** Adds a read that fills the caches with store entries, and one that overloads the cores. */
+  private void addLoadReads() {
+    var wide = addRead("counters.get_wide", (context, request) -> {
+      context.getStore().getAll(
+          IntStream.range(0, PADDING_ROW_COUNT).mapToObj(index -> PADDING.getKey(request.id, index)).toList());
+      return readCounter(context, request);
+    });
+    var leftWide = addRead("left.get_wide", (context, request) -> context.call(wide, request));
+    addRead("gateway.get_wide", (context, request) -> context.call(leftWide, request));
+    var expensive = addRead("counters.get_expensive", (context, request) -> {
+      consumeCpu(request);
+      return readCounter(context, request);
+    });
+    addRead("gateway.get_expensive", (context, request) -> context.call(expensive, request));
+  }
+
+  private static void consumeCpu(Request request) {
+    long state = request.id | 1;
+    for (int iteration = 0; iteration < EXPENSIVE_ITERATION_COUNT; iteration++) {
+      state *= state + 2;
+    }
+    if (state == 0) {
+      throw new AssertionError("a product of odd numbers is 0");
+    }
+  }
+
+  /** Fails with 503 after a failed expectation, which must have had no effect. */
+  private static List<Long> commitIfUnchanged(WriteContext context, Request request) {
+    var key = COUNTERS.getKey(request.key);
+    Long current = context.getStore().get(key).orElse(null);
+    var batch = new Batch()
+        .update(APPLY_COUNTS.getKey(request.key, request.id), COUNT, false)
+        .expect(key, current)
+        .put(key, current == null ? 1 : current + 1);
+    if (!context.getStore().commitAsync(batch).join()) {
+      throw new ServiceException(ServiceException.Kind.UNAVAILABLE, "failed expectation");
+    }
+    return List.of();
   }
 
   /** The cluster file declares this method, so that the initial value is cached. */

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import itertools
 import json
+import os
 import random
 import ssl
 import time
@@ -16,7 +17,8 @@ HOT_KEYS, WARM_KEYS, FAN_OUT_KEYS, COLD_KEYS = range(0, 6), range(6, 22), range(
 ALL_KEYS = range(COLD_KEYS.stop)
 NEW_ROW_KEY = ALL_KEYS.stop  # It has apply counts, with a slow initial value function, but no counter.
 
-Stream = collections.namedtuple("Stream", "method endpoints keys id_count requests_per_s")
+# A surge stream runs only while SURGE_FILE exists, and is not throttled.
+Stream = collections.namedtuple("Stream", "method endpoints keys id_count requests_per_s is_surge", defaults=[False])
 STREAMS = [
     Stream("GET", ["get_value", "get_row", "get_near_bucket", "get_far_bucket", "get_sum_bucket", "get_diamond"],
            HOT_KEYS, 1, 1600),
@@ -39,7 +41,14 @@ STREAMS = [
     Stream("POST", ["commit_batch"], [1], 0, 150),
     Stream("POST", ["create_row"], [NEW_ROW_KEY], 0, 20),
     Stream("GET", ["count_rows"], [3], 1, 4),  # It becomes a large scan within a minute.
+    Stream("POST", ["expect_batch"], HOT_KEYS[1::2], 0, 60),
+    Stream("GET", ["get_expensive"], WARM_KEYS, 10**9, 3000, is_surge=True),
+    Stream("POST", ["expensive_batch", "expect_batch"], WARM_KEYS[1::2], 0, 1000, is_surge=True),
 ]
+# It gives each counters instance more store entries than the 4,096 from which leases lapse in a failover (R9).
+LARGE_CACHE_STREAM = Stream("GET", ["get_wide"], COLD_KEYS[:4], 800, 600)
+# Files in the control directory. A worker also sends nothing while a file has the id of its gateway as its name.
+STOP_FILE, SURGE_FILE = "stop", "surge"
 # Stalled calls of one endpoint and key are throttled, so that other calls keep their rates.
 MAX_UNTHROTTLED_CALLS = 3
 THROTTLED_INTERVAL_S = 0.5
@@ -110,11 +119,18 @@ class Client:
                          start_s, time.monotonic(), start_epoch_s, status, values, is_hit, detail)
 
 
-def generate_load(gateway, tls_directory, streams, worker_index, worker_count, stop_file):
-    """Sends 1/worker_count of each stream until stop_file exists, and returns the operations."""
+def scale_streams(streams, load_factor):
+    """Surges keep their rates, because they must exceed the capacity."""
+    return [stream if stream.is_surge else stream._replace(requests_per_s=stream.requests_per_s * load_factor)
+            for stream in streams]
+
+
+def generate_load(gateway, tls_directory, streams, worker_index, worker_count, control_directory):
+    """Sends 1/worker_count of each stream until STOP_FILE exists, and returns the operations."""
     client = Client(gateway, tls_directory)
     write_ids = itertools.count(worker_index, worker_count)
     pending_counts, last_start_s, operations = collections.Counter(), {}, []
+    control_files = set()
 
     async def record_call(method, call, request_id):
         operations.append(await client.send_request(method, *call, request_id))
@@ -127,18 +143,22 @@ def generate_load(gateway, tls_directory, streams, worker_index, worker_count, s
             due_s = max(due_s, time.monotonic() - 0.1) + random.expovariate(stream.requests_per_s / worker_count)
             if due_s > time.monotonic():
                 await asyncio.sleep(due_s - time.monotonic())
+            if gateway["id"] in control_files or (stream.is_surge and SURGE_FILE not in control_files):
+                await asyncio.sleep(0.1)
+                continue
             call = random.choice(stream.endpoints), random.choice(stream.keys)
             limit = MAX_UNTHROTTLED_CALLS * (10 if stream.id_count > 1 else 1)
-            if pending_counts[call] < limit or due_s - last_start_s[call] > THROTTLED_INTERVAL_S:
+            if stream.is_surge or pending_counts[call] < limit or due_s - last_start_s[call] > THROTTLED_INTERVAL_S:
                 pending_counts[call] += 1
                 last_start_s[call] = due_s
                 request_id = random.randrange(stream.id_count) if stream.id_count else next(write_ids)
                 tasks.create_task(record_call(stream.method, call, request_id))
 
     async def run_streams():
+        nonlocal control_files
         async with asyncio.TaskGroup() as tasks:
             generators = [tasks.create_task(run_stream(stream, tasks)) for stream in streams]
-            while not stop_file.exists():
+            while STOP_FILE not in (control_files := set(os.listdir(control_directory))):
                 await asyncio.sleep(0.1)
             for generator in generators:
                 generator.cancel()

@@ -16,7 +16,7 @@ import subprocess
 import time
 from urllib.parse import urlsplit
 
-from client import create_tls_context
+from client import SURGE_FILE, create_tls_context
 
 TOOL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 ROOT_DIRECTORY = TOOL_DIRECTORY.parent.parent
@@ -66,13 +66,17 @@ def compile_sources(directory, classpath, *sources):
 
 @contextlib.contextmanager
 def pause_processes(processes):
-    for process in processes:
-        os.kill(process["pid"], signal.SIGSTOP)
+    """Skips a process that has exited, such as a backend of PostgreSQL."""
+    def send_signals(signal_number):
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process["pid"], signal_number)
+
+    send_signals(signal.SIGSTOP)
     try:
         yield
     finally:
-        for process in processes:
-            os.kill(process["pid"], signal.SIGCONT)
+        send_signals(signal.SIGCONT)
 
 
 def create_certificates(output_directory):
@@ -83,9 +87,12 @@ class Cluster:
     def __init__(self, directory, config, uses_tls=False):
         self.directory = directory
         self.state_directory = directory / "state"
+        self.control_directory = directory / "control"
+        self.control_directory.mkdir()
         self.tls_directory = directory / "tls" if uses_tls else None
         self.start_arguments = ()
         self.crashes = []  # The id of each killed process, and the times before and after its death.
+        self.restored_ids = set()  # The replicas that restart_with_old_disks has given an old disk.
         self.installation_directory = ROOT_DIRECTORY
         config = config | {"name": CLUSTER_NAME}
         if uses_tls:
@@ -168,6 +175,64 @@ class Cluster:
         for pid in follower_pids - {process["pid"]}:
             os.kill(pid, signal.SIGCONT)
         self.run_pulse("up")
+
+    def run_surge(self, fault=None):
+        """Overloads the cluster for 4 s, during fault, and for another 4 s."""
+        (self.control_directory / SURGE_FILE).touch()
+        try:
+            time.sleep(4)
+            if fault:
+                fault()
+            time.sleep(4)
+        finally:
+            (self.control_directory / SURGE_FILE).unlink()
+
+    def add_replicas_with_old_disks(self):
+        """Grows the shards to five replicas, then returns two of shard 0 to their disks from before that."""
+        originals = self.list_processes(shard=0)[:2]
+        copies = [self.copy_disk(replica) for replica in originals]
+        self.run_pulse("store", "add-replicas")
+        self.processes = self.list_started_processes()
+        self.restart_with_old_disks(copies)
+
+    def replace_replica_with_old_disk(self):
+        """Replaces shard 0's leader, and then gives the replacement the earlier disk of that replica."""
+        leader = self.find_process(shard=0, leader=True)
+        copy = self.copy_disk(leader)
+        self.run_pulse("store", "replace-replica", leader["id"])
+        self.processes = self.list_started_processes()
+        self.restart_with_old_disks([copy])
+
+    def find_sync_records(self, replica):
+        return list((self.state_directory / "cluster.yaml.replicas").rglob(replica["id"] + ".synced*"))
+
+    def copy_disk(self, replica):
+        """Returns the replica's id, a copy of its data directory, and its sync records by path."""
+        copy_directory = self.directory / f"{replica['id']}-copy"
+        with pause_processes([replica]):
+            shutil.copytree(replica["data_directory"], copy_directory)
+            return replica["id"], copy_directory, {path: path.read_bytes() for path in self.find_sync_records(replica)}
+
+    def restart_with_old_disks(self, copies):
+        """Lets the old disks form a majority with replicas that missed the last writes, while the others pause."""
+        restored = [self.find_process(id=replica_id) for replica_id, _, _ in copies]
+        restored_ids = {replica["id"] for replica in restored}
+        self.restored_ids |= restored_ids
+        others = [replica for replica in self.list_processes(shard=0) if replica["id"] not in restored_ids]
+        lagging_count = (len(restored) + len(others)) // 2
+        self.kill_processes(others[:lagging_count])
+        time.sleep(4)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            with pause_processes(others[lagging_count:]):
+                self.kill_processes(restored)
+                for replica, (_, copy_directory, sync_records) in zip(restored, copies):
+                    shutil.rmtree(replica["data_directory"])
+                    copy_directory.rename(replica["data_directory"])
+                    for path, content in sync_records.items():
+                        path.write_bytes(content)
+                start = executor.submit(self.run_pulse, "up")
+                time.sleep(25)  # A start waits up to 10 s for all peers.
+            start.result()
 
     def crash_store(self):
         self.kill_processes(self.list_processes(kind="store"))

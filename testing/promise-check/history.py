@@ -26,7 +26,8 @@ def may_have_applied(write):
 
 def is_failure(operation):
     expected_status = {"reject_batch": 409, "throw_after_batch": 504}.get(operation.endpoint, 200)
-    return operation.status != expected_status
+    is_conflict = operation.status == 503 and "failed expectation" in operation.detail
+    return operation.status != expected_status and not is_conflict
 
 
 def get_ranges(operation):

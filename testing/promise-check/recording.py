@@ -8,7 +8,7 @@ import sys
 import time
 import traceback
 
-from client import generate_load
+from client import STOP_FILE, generate_load
 from history import Phase, is_failure, select_operations
 
 RECOVERY_S = 3
@@ -16,10 +16,10 @@ RECOVERY_S = 3
 
 def record_history(cluster, gateways, streams, worker_count, schedule):
     """Returns the operations by start_s, the phases, and a violation if a step raised, which ends the schedule."""
-    stop_file, phases, violations = cluster.directory / "stop", [], []
+    phases, violations = [], []
     with concurrent.futures.ProcessPoolExecutor(worker_count) as executor:
         workers = [executor.submit(generate_load, gateways[index % len(gateways)], cluster.tls_directory, streams,
-                                   index, worker_count, stop_file) for index in range(worker_count)]
+                                   index, worker_count, cluster.control_directory) for index in range(worker_count)]
         try:
             for name, allows_errors, action in schedule:
                 print(name, file=sys.stderr)
@@ -35,7 +35,7 @@ def record_history(cluster, gateways, streams, worker_count, schedule):
                 if violations and len(phases) > 1:
                     break
         finally:
-            stop_file.touch()
+            (cluster.control_directory / STOP_FILE).touch()
         operations = [operation for worker in workers for operation in worker.result()]
     return sorted(operations, key=lambda operation: operation.start_s), phases, violations
 

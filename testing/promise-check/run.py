@@ -12,12 +12,12 @@ import time
 from functools import partial
 
 from authentication import check_authentication
-from client import HOT_KEYS, FAN_OUT_KEYS, STREAMS, read_final_state
+from client import HOT_KEYS, FAN_OUT_KEYS, LARGE_CACHE_STREAM, STREAMS, read_final_state, scale_streams
 from cluster import LEASE_S, TOOL_DIRECTORY, Cluster, compile_sources, find_library_classpath
 from history import check_answers, check_history, group_violations, select_operations
 from recording import format_hit_rate, print_phases, record_history, report_violations
+from zones import ZoneCluster
 
-WORKER_COUNT = 4
 WARM_UP_S = 12
 RETENTION_S = 30  # How long a silent link stays open.
 SERVICES = ("gateway", "left", "right", "counters")
@@ -63,6 +63,11 @@ def list_steps(cluster):
         ("old leader disk", True, partial(cluster.replace_leader_disk, restores_copy=True)),
         ("reshard to 3, crashes", True, partial(cluster.reshard_with_crashes, 3)),
         ("reshard to 2, crashes", True, partial(cluster.reshard_with_crashes, 2)),
+        ("surge", True, cluster.run_surge),
+        ("surge, crash leader", True, partial(cluster.run_surge, partial(cluster.crash_process, **leader))),
+        ("surge, pause counters-0", True, partial(cluster.run_surge, partial(cluster.pause_process, id="counters-0"))),
+        ("replace replica", True, cluster.replace_replica_with_old_disk),
+        ("add replicas", True, cluster.add_replicas_with_old_disks),
     ]
 
 
@@ -86,10 +91,11 @@ def list_upgrade_steps(cluster):
 def create_schedule(cluster, options):
     schedule = [("warm-up", True, partial(time.sleep, WARM_UP_S)), ("no fault", False, partial(time.sleep, 5))]
     if options.mode == "strict":
-        steps = [step for step in list_steps(cluster) if re.search(options.faults, step[0])]
+        steps = cluster.list_steps() if options.zones else list_steps(cluster)
+        steps = [step for step in steps if re.search(options.faults, step[0])]
         if options.upgrade_from:
             schedule += list_upgrade_steps(cluster)
-        repeatable_steps = [step for step in steps if not step[0].startswith("reshard")]
+        repeatable_steps = [step for step in steps if not step[0].startswith(("reshard", "add replicas"))]
         schedule += steps + random.choices(repeatable_steps, k=options.extra_faults)
         schedule += [("recovery", True, partial(time.sleep, 2)), ("recovered", False, partial(time.sleep, 0))]
     return schedule
@@ -100,13 +106,14 @@ def create_cluster(directory, options):
     application = {"class": "CounterApplication", "classpath": ["classes"]}
     if not options.upgrade_from:  # The previous release rejects the field.
         application["trusted_calls"] = ["CounterApplication.delayInitialValue"]
-    cluster = Cluster(directory, {
+    cluster = (ZoneCluster if options.zones else Cluster)(directory, {
         "application": application,
         "services": {name: {"instances": 2, "entry": name == "gateway"} for name in SERVICES},
         "store": {"shards": 2},
         # The audit would detect an unsafe mode and turn its caching off.
         "audit_sample_rate": 1 if options.mode == "strict" else 0,
         "memory": {"dependencies": options.dependency_budget},
+        "jvm_options": options.jvm_option,
     }, uses_tls=not options.plaintext)
     if options.upgrade_from:
         cluster.installation_directory = options.upgrade_from
@@ -131,7 +138,14 @@ def parse_options():
     parser.add_argument("--dependency-budget", default="32MiB", metavar="SIZE", help="1MiB forces evictions")
     parser.add_argument("--upgrade-from", type=pathlib.Path, metavar="DIR",
                         help="start with the release that is installed in DIR, and upgrade it before the faults")
-    return parser.parse_args()
+    parser.add_argument("--load-factor", type=float, default=1, help="multiplies every request rate except those of surges")
+    parser.add_argument("--large-caches", action="store_true", help="add enough entries that leases lapse in a failover")
+    parser.add_argument("--zones", action="store_true",
+                        help="run three zones in network namespaces, with their own faults and no TLS; needs root")
+    parser.add_argument("--jvm-option", action="append", default=[], metavar="OPTION", help="for every process")
+    options = parser.parse_args()
+    options.plaintext |= options.zones
+    return options
 
 
 def main():
@@ -142,7 +156,8 @@ def main():
         if options.mode != "strict":
             cluster.enable_unsafe_mode(options.mode)
         gateways = cluster.list_processes(service="gateway")
-        operations, phases, step_errors = record_history(cluster, gateways, STREAMS, WORKER_COUNT,
+        streams = scale_streams(STREAMS + [LARGE_CACHE_STREAM] * options.large_caches, options.load_factor)
+        operations, phases, step_errors = record_history(cluster, gateways, streams, 2 * len(gateways),
                                                          create_schedule(cluster, options))
         cluster.run_pulse("cache", "off")
         final_reads = read_final_state(gateways[0], cluster.tls_directory, operations)
@@ -151,7 +166,11 @@ def main():
                                   check_answers(operations, cluster.crashes))
     violations["authentication"] = authentication_errors
     # An audit alarm is such an error.
-    violations["logged_error"] = cluster.search_logs(" ERROR (?!HandlerRun - Handler counters.throw_after_batch)")
+    expected_errors = ["HandlerRun - Handler counters.throw_after_batch"]
+    expected_errors += [f"RecoveryGate - The data of {replica_id} .*/superseded-" for replica_id in cluster.restored_ids]
+    if options.zones:  # These replicas start before `pulse store init`.
+        expected_errors.append("RecoveryGate - .* all replicas of its shard are empty")
+    violations["logged_error"] = cluster.search_logs(f" ERROR (?!{'|'.join(expected_errors)})")
     print_summary(operations, phases)
     return report_violations(violations, directory, (operations, final_reads, phases))
 

@@ -11,7 +11,7 @@ import tempfile
 import time
 from functools import partial
 
-from client import Client
+from client import Client, scale_streams
 from cluster import wait_until
 from history import (check_answers, check_apply_counts, check_availability, check_freshness, group_violations,
                      select_operations)
@@ -24,6 +24,7 @@ from recording import format_hit_rate, print_phases, record_history, report_viol
 WORKER_COUNT = 2
 WARM_UP_S = 20
 MIN_IDLE_HIT_RATE = 0.95
+MAX_HIT_AFTER_SILENCE_S = 2.5  # The documented 2 s, and a tick of the monitor.
 
 
 def send_reads(cluster, endpoints, keys):
@@ -63,6 +64,15 @@ def check_hit_rates(operations, phase):
             yield "too_few_hits", f"{endpoint} had {format_hit_rate(reads)} hits in {len(reads)} reads of IDLE_KEYS"
 
 
+def check_outages(operations, outages):
+    for start_s, end_s in outages:
+        hits = [hit for hit in operations if hit.is_hit and start_s <= hit.start_s and hit.end_s < end_s]
+        print(f"The last hit started {max((hit.start_s - start_s for hit in hits), default=0):.2f} s into a database pause")
+        for hit in hits:
+            if hit.start_s > start_s + MAX_HIT_AFTER_SILENCE_S:
+                yield "hit_during_outage", f"{hit.start_s - start_s:.2f} s after the database paused: {hit}"
+
+
 def check_detection(cluster, database, operations):
     """Makes a write that bypasses tracking, which check_freshness must report."""
     control = Faults(cluster, database)
@@ -92,7 +102,7 @@ def main():
     options = parse_options()
     gc.disable()  # A collection of the growing history would stall the workers, which inherit this.
     directory = pathlib.Path(tempfile.mkdtemp(prefix="promise-check-"))
-    streams = [stream._replace(requests_per_s=stream.requests_per_s * options.load_factor) for stream in STREAMS]
+    streams = scale_streams(STREAMS, options.load_factor)
     if options.frequent_commits:
         streams.append(FREQUENT_COMMITS)
     with Database(directory, len(ALL_KEYS)) as database:
@@ -112,7 +122,7 @@ def main():
                 errors += check_detection(cluster, database, operations)
     violations = group_violations(errors, check_freshness(operations), check_apply_counts(operations, apply_counts),
                                   check_availability(load, phases), check_hit_rates(load, phases[1]),
-                                  check_answers(load, cluster.crashes))
+                                  check_answers(load, cluster.crashes), check_outages(load, faults.outages))
     return report_violations(violations, directory, (operations, phases))
 
 

@@ -9,6 +9,7 @@ final class CounterSql {
   /** The only parameter of each query is the counter's key. */
   static final Map<String, String> QUERIES = Map.of(
       "get_row", "SELECT base FROM accounts WHERE id = ?",
+      "get_level", "SELECT base FROM levels WHERE shop = 1 AND item = ?",
       "get_total", "SELECT a.base + w.amount + count(e.id) FROM accounts a"
           + " JOIN wallets w ON w.id = a.wallet_id LEFT JOIN entries e ON e.account_id = a.id"
           + " WHERE a.id = ? GROUP BY a.base, w.amount",

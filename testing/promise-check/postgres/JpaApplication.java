@@ -88,6 +88,12 @@ class CounterController {
     return selectCounter("SELECT total FROM totals WHERE id = ?", key);
   }
 
+  @PulseCacheable(cacheAtCallers = true)
+  @GetMapping({"/gateway/get_level", "/counters/get_level"})
+  public long getLevel(@RequestParam int key) {
+    return selectCounter("SELECT base FROM levels WHERE shop = 1 AND item = ?", key);
+  }
+
   @PulseCacheable
   @GetMapping("/gateway/get_range")
   public long getRange(@RequestParam int key) {

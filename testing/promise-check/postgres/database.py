@@ -3,10 +3,11 @@
 import os
 import pathlib
 import shutil
+import time
 
-from cluster import ROOT_DIRECTORY, find_free_ports, run_command
+from cluster import ROOT_DIRECTORY, find_free_ports, run_command, wait_until
 
-TRACKED_TABLES = ("accounts", "wallets", "entries")
+TRACKED_TABLES = ("accounts", "wallets", "entries", "levels")
 
 
 def find_program(name):
@@ -19,11 +20,14 @@ class Database:
         self.data_directory, self.key_count, self.port = directory / "postgres", key_count, find_free_ports(1)
         self.url = self.get_url("application")
 
-    def __enter__(self):
-        self.data_directory.mkdir()
+    def create_data_directory(self):
+        self.data_directory.mkdir(0o700)
         if os.geteuid() == 0:
             self.data_directory.parent.chmod(0o711)
             shutil.chown(self.data_directory, "postgres")
+
+    def __enter__(self):
+        self.create_data_directory()
         self.run_server_program("initdb", "--auth=trust", "--username=postgres", "--no-sync")
         self.start_server()
         return self
@@ -57,6 +61,32 @@ class Database:
     def restart_server(self, mode):
         self.stop_server(mode)
         self.start_server()
+
+    def list_server_processes(self):
+        pid = int((self.data_directory / "postmaster.pid").read_text().split()[0])
+        return [{"pid": pid}, *({"pid": int(child)} for child in run_command("ps", "-o", "pid=", "--ppid", pid).split())]
+
+    def promote_standby(self):
+        """Crashes the primary while it has a synchronous standby, which then takes over its port."""
+        standby = Database(self.data_directory.parent, self.key_count)
+        standby.data_directory = self.data_directory.with_name(self.data_directory.name + "-standby")
+        standby.create_data_directory()
+        standby.run_server_program("pg_basebackup", "--host=127.0.0.1", f"--port={self.port}", "--checkpoint=fast",
+                                   "--write-recovery-conf", "--no-sync")
+        standby.start_server()
+        try:
+            self.run_sql("ALTER SYSTEM SET synchronous_standby_names = '*'")
+            self.run_server_program("pg_ctl", "reload")
+            wait_until(lambda: self.run_sql("SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"),
+                       "the standby is synchronous")
+            time.sleep(3)
+            self.stop_server("immediate")
+        finally:
+            standby.stop_server("fast")
+        self.data_directory = standby.data_directory
+        self.start_server()
+        time.sleep(2)  # The pools connect to a server in recovery.
+        self.run_server_program("pg_ctl", "promote")
 
     def run_psql(self, user, *arguments, **options):
         return run_command(find_program("psql"), "--no-psqlrc", "--quiet", "--tuples-only", "--no-align",

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import itertools
 import subprocess
 import time
@@ -10,7 +11,7 @@ from functools import partial
 from client import Client
 from cluster import LEASE_S, pause_processes, wait_until
 from history import Operation
-from postgres.integrations import SidecarCluster, SpringCluster
+from postgres.integrations import INSTANCE_IDS, SidecarCluster, SpringCluster
 from postgres.workload import ALL_KEYS, IDLE_KEYS, VIEW_KEY, WRITES
 
 PAUSE_S = LEASE_S + 1.5
@@ -18,6 +19,7 @@ INCREMENT_ALL = "UPDATE accounts SET base = base + 1"
 # Rewrites the table without firing a row trigger.
 REWRITE_TABLE = """SELECT set_config('promise_check.totals', pg_get_viewdef('totals'), true); DROP VIEW totals;
     ALTER TABLE accounts ALTER base TYPE bigint USING base + 1;
+    ALTER TABLE levels ALTER base TYPE bigint USING base + 1;
     DO $$ BEGIN EXECUTE 'CREATE VIEW totals AS ' || current_setting('promise_check.totals'); END $$;
     ALTER VIEW totals OWNER TO application"""
 
@@ -25,6 +27,7 @@ REWRITE_TABLE = """SELECT set_config('promise_check.totals', pg_get_viewdef('tot
 class Faults:
     def __init__(self, cluster, database):
         self.cluster, self.database, self.operations = cluster, database, []
+        self.outages = []  # The start and end of each period in which the database was silent.
         self.delayed_write_ids, self.adjustments = itertools.count(-1, -1), itertools.count(1)
 
     def list_steps(self):
@@ -48,6 +51,12 @@ class Faults:
             ("lose quorum", cluster.lose_quorum),
             ("restart PostgreSQL", partial(database.restart_server, "fast")),
             ("crash PostgreSQL", partial(database.restart_server, "immediate")),
+            ("pause PostgreSQL", self.pause_database),
+            ("promote standby", database.promote_standby),
+            ("pollers: pause each", partial(self.interrupt_each_instance, partial(self.pause_cache, duration_s=2.5))),
+            ("pollers: crash each", partial(self.interrupt_each_instance, self.crash_cache)),
+            ("pollers: silent database", partial(self.interrupt_each_instance, self.pause_cache_and_database)),
+            ("pollers: detach", self.detach_while_paused),
             ("migrate rows", partial(self.run_migration, INCREMENT_ALL, ALL_KEYS)),
             ("migrate table", partial(self.run_migration, REWRITE_TABLE, ALL_KEYS)),
             ("migrate view", self.replace_view),
@@ -89,6 +98,43 @@ class Faults:
     def crash_application(self, instance_id):
         self.cluster.kill_processes([self.cluster.find_application(instance_id)])
         self.cluster.start_stopped_processes()
+
+    def interrupt_each_instance(self, fault):
+        """The poller is not known, but keeps its role until it fails, so at least one fault hits it."""
+        for instance_id in INSTANCE_IDS:
+            fault(instance_id)
+            self.run_migration(INCREMENT_ALL, ALL_KEYS)
+            time.sleep(3)
+
+    def pause_cache(self, instance_id, duration_s):
+        with pause_processes([self.cluster.find_cache(instance_id)]):
+            time.sleep(duration_s)
+
+    def crash_cache(self, instance_id):
+        self.cluster.kill_processes([self.cluster.find_cache(instance_id)])
+        self.cluster.start_stopped_processes()
+
+    def pause_database(self, during_outage=None):
+        with pause_processes(self.database.list_server_processes()):
+            start_s = time.monotonic()
+            if during_outage:
+                during_outage()
+            time.sleep(max(0, start_s + 7 - time.monotonic()))
+            self.outages.append((start_s, time.monotonic()))
+
+    def pause_cache_and_database(self, instance_id):
+        """A poller that resumes during the outage may publish a poll from before it."""
+        with contextlib.ExitStack() as instance_pause:
+            instance_pause.enter_context(pause_processes([self.cluster.find_cache(instance_id)]))
+            self.pause_database(lambda: (time.sleep(1.5), instance_pause.close()))
+
+    def detach_while_paused(self):
+        """Three instances miss the detachment, and resume after the write that passed no barrier."""
+        with pause_processes([self.cluster.find_cache(instance_id) for instance_id in INSTANCE_IDS[1:]]):
+            self.database.run_pulse("detach")
+            self.record_write(partial(self.database.run_sql, INCREMENT_ALL), ALL_KEYS)
+        time.sleep(3)
+        self.database.run_pulse("attach", "--state-dir", self.cluster.state_directory)
 
     def crash_writer_and_leader(self):
         """With --frequent-commits, this leaves an open group whose members no process knows (R22)."""

@@ -7,6 +7,18 @@ CREATE INDEX ON entries (account_id);
 INSERT INTO wallets SELECT -1000 - id, 0 FROM generate_series(0, :key_count - 1) id;
 INSERT INTO accounts SELECT id, 0, -1000 - id FROM generate_series(0, :key_count - 1) id;
 
+-- A copy of accounts.base behind a composite key. Each change moves a row from shop 2 to shop 1.
+CREATE TABLE levels (shop int, item int, base bigint NOT NULL, PRIMARY KEY (shop, item));
+INSERT INTO levels SELECT 1, id, 0 FROM accounts;
+CREATE FUNCTION copy_base() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO levels VALUES (2, NEW.id, NEW.base);
+  DELETE FROM levels WHERE shop = 1 AND item = NEW.id;
+  UPDATE levels SET shop = 1 WHERE shop = 2 AND item = NEW.id;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER copy_base AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION copy_base();
+
 -- A migration replaces this view.
 CREATE VIEW adjustments AS SELECT -1 AS account_id, 0 AS amount;
 CREATE VIEW totals AS

@@ -11,6 +11,7 @@ JOIN_READS = ["get_total", "get_view", "get_total_remote", "get_view_remote"]
 WRITES = ["update_account", "update_wallet", "replace_wallet", "insert_entry"]
 STREAMS = [
     Stream("GET", ["get_row", "get_row_remote"], ROW_KEYS, 1, 200),
+    Stream("GET", ["get_level", "get_level_remote"], ROW_KEYS, 1, 100),
     Stream("GET", JOIN_READS, HOT_KEYS, 1, 60),
     Stream("GET", JOIN_READS, WARM_KEYS, 1, 600),
     Stream("GET", JOIN_READS, IDLE_KEYS, 1, 200),
