@@ -31,6 +31,11 @@ A call that finds a suspended entry used to be sent. It then waited at the calle
 | A leader without a majority keeps renewing holders under a lease of its own of 4 s | It cannot be told from a leader in a zone that is cut off. Its successor would wait 4 s whenever a holder fails with it, as in every loss of a zone. |
 | The holders form a second quorum, which lets that leader continue | It adds a second majority rule, and helps only when the leader survives its followers. |
 
+## With the new admission control
+
+The [one limiter](one-limiter.md) brought the failures back: 1.2% of `fault-mix.yaml`, and 3.5% of the short run. The waiting reads hold every slot, so the others wait in the admission queue, which refused them after half of their timeout.
+A request that arrives before the end of an announced outage may now wait there for four fifths of it, and `fault-mix.yaml` fails 0.30%.
+
 ## Cost
 
 A shard that stays down now fails its calls 2 s later, so a handler's fallback also starts later. Calls time out more often in that period: in `lost-majority.yaml`, a third of the failures of the first 4 s were timeouts. A checkout that waits for more

@@ -175,6 +175,11 @@ public final class CacheManager extends Manager {
         && renewalWaiters.tryAddEntry(entry, holder.getLink(entry.slot), listener);
   }
 
+  /** R23: returns whether an outage of a shard is announced on any link. */
+  public boolean hasShardOutage() {
+    return shardOutageDistance < Frame.ShardOutage.NONE;
+  }
+
   /** R19. */
   void restartLeases() {
     if (haveLeasesEnded) {
@@ -428,7 +433,7 @@ public final class CacheManager extends Manager {
   void handleTick(long nowNs) {
     super.handleTick(nowNs);
     // A lapse stops the rounds (R13), so only the tick notices that a renewal is due.
-    if (!renewalWaiters.isEmpty() || shardOutageDistance < Frame.ShardOutage.NONE) {
+    if (!renewalWaiters.isEmpty() || hasShardOutage()) {
       requestLeaseRenewal();
     }
   }

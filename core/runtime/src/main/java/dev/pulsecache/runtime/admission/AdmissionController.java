@@ -47,6 +47,8 @@ public final class AdmissionController {
   /** Those that had a slot at the last tick, and newer ones. */
   private final Queue<Permit> permits = new ArrayDeque<>();
 
+  long lastShardOutageNs = Long.MIN_VALUE;
+
   private long lastTickNs;
   private long peakResultCount;
   private int instanceCount = 1;
@@ -74,6 +76,11 @@ public final class AdmissionController {
       peakResultCount = newResultCount;
     }
     peakResultCount = Math.max(peakResultCount, newResultCount);
+  }
+
+  /** Reports that reads are waiting for a shard that has no leader. */
+  public void recordShardOutage(long nowNs) {
+    lastShardOutageNs = nowNs;
   }
 
   public int getWaitingCount() {

@@ -26,7 +26,7 @@ public final class EndpointQueue {
   /** However low the limit is, a request is admitted this long after the previous one. */
   private static final double MAX_IDLE_NS = 1e9;
 
-  private record WaitingRequest(Request request, long arrivalNs, long maxWaitNs) {}
+  private record WaitingRequest(Request request, long arrivalNs, long timeoutNs) {}
 
   final ConcurrencyLimit limit = new ConcurrencyLimit();
   final Clock clock;
@@ -80,10 +80,10 @@ public final class EndpointQueue {
     pendingCount.incrementAndGet();
   }
 
-  /** Starts or refuses an announced request, now or within half of {@code timeoutNs}. */
+  /** Starts or refuses an announced request, now or before {@code timeoutNs} has passed. */
   public void admitRequest(Request request, long arrivalNs, long timeoutNs) {
     if (requests.size() < MAX_WAITING_COUNT) {
-      requests.addLast(new WaitingRequest(request, arrivalNs, timeoutNs / 2));
+      requests.addLast(new WaitingRequest(request, arrivalNs, timeoutNs));
       limit.recordDemand(slotCount + requests.size());
       serveRequests(clock.getMonotonicNs());
     } else {
@@ -196,11 +196,20 @@ public final class EndpointQueue {
     serveRequests(nowNs);
   }
 
+  /** A shard's outage holds every slot, and a request may wait as long here as it would for it. */
+  private long getMaxWaitNs(WaitingRequest waiting) {
+    if (policy.isShedding()) {
+      return QueuePolicy.SHORT_WAIT_NS;
+    }
+    return waiting.arrivalNs <= controller.lastShardOutageNs
+        ? waiting.timeoutNs / 5 * 4
+        : waiting.timeoutNs / 2;
+  }
+
   private void refuseOverdueRequests(long nowNs) {
     while (!requests.isEmpty()) {
       WaitingRequest oldest = requests.getFirst();
-      if (nowNs - oldest.arrivalNs
-          > (policy.isShedding() ? QueuePolicy.SHORT_WAIT_NS : oldest.maxWaitNs)) {
+      if (nowNs - oldest.arrivalNs > getMaxWaitNs(oldest)) {
         hasRefused = true;
       } else if (!isAbandoned(oldest, nowNs)) {
         return;

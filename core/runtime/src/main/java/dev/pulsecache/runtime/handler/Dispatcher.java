@@ -326,6 +326,9 @@ public final class Dispatcher {
     coalescer.tick();
     admission.tick(nowNs, services.scheduler().getLoopDelayNs());
     admissionController.recordResultCount(manager.countCachedRecords());
+    if (manager.hasShardOutage()) {
+      admissionController.recordShardOutage(nowNs);
+    }
     admissionController.tick(nowNs);
   }
 

@@ -70,6 +70,24 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void refusesNothingDuringAShardOutageOfThreeSeconds() {
+    offerLoad(1000);
+    downstream = _ -> new Behavior(4002 - clock.nowNs / MILLISECOND_NS, CongestionSource.STALL);
+    runEachMillisecond(
+        3000,
+        () -> {
+          admission.recordShardOutage(clock.nowNs);
+          offerRequest(first);
+        });
+    downstream = _ -> new Behavior(2, NO_QUEUE);
+
+    offerLoad(2000);
+
+    assertThat(refusalCounts).isEmpty();
+    assertThat(admission.getWaitingCount()).isZero();
+  }
+
+  @Test
   void ignoresQueuesWhileAnEndpointIsAsSlowAsUsual() {
     downstream = _ -> new Behavior(startCount % 3 == 0 ? 600 : 2, NO_QUEUE);
     offerLoad(8000);
