@@ -46,6 +46,25 @@ class WorkloadFileTest {
   }
 
   @Test
+  void rejectsOtherActionsOnTheDatabaseAndOtherTargetsOfAFailover() {
+    String text =
+        """
+        name: broken
+        duration_s: 10
+        services: {web: {instances: 1, entry: true}}
+        endpoints: {web.get_zero: {kind: read}}
+        faults:
+          - {at_s: 1, action: pause, target: {type: database}}
+          - {at_s: 1, action: failover, target: {type: instance, service: web}}
+        """;
+    assertThatThrownBy(() -> WorkloadFile.parse(text, Overrides.NONE))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll(
+            ":6: faults[0].action: expected crash or failover",
+            ":7: faults[1].target.type: expected database");
+  }
+
+  @Test
   void reportsEveryErrorWithLineAndField() {
     String text =
         """
