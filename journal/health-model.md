@@ -22,7 +22,7 @@ lost call each, and the samples of a slow zone raised the mean transit time from
 | Eject whatever is fewer than half | Not built. Under overload that would remove up to half of the capacity. |
 | A level for hosts | Not built. A caller has few links to one host, a silent one is noticed through its leases in 0.65 s, and a slow one through the rule for instances. |
 | Migrate the entries of every impaired zone | Not built. A paused zone returns with its entries, and its late answers look slow once. Migration therefore needs two round trips that do not overlap. |
-| One class for callers and grantors | Not done. The grantor's `HolderMonitor` is part of the protocol module, which has no zones. `SlowHostVote` also stays in admission. |
+| One class for callers and grantors | Done later: `FailureDomain` moved to the protocol module, and `HolderMonitor` only pings. See [the timelines](zone-fault-timelines.md). |
 
 ## Figures
 

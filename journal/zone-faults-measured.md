@@ -61,5 +61,4 @@ Each cell lists runs 1, 2 and 3.
 - The earlier commit's send delay p99 is 2.6 to 3.0 s, so its latencies include time inside the generator, and the two commits'
   p99 values during and after the pause do not compare the servers alone.
 - The first run of each commit waited longest for the host's CPUs, and is that commit's worst before the pause.
-- The zones share one machine's cores, so a paused zone's CPU time is available to the other two.
-- The partition, the slow zone and the crash were not measured, and the causes of the regressions were not investigated.
+- The partition, the slow zone and the crash were not measured, and the causes of the regressions were not investigated here. [A later entry](zone-fault-timelines.md) traces them.

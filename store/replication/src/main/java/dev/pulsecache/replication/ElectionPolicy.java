@@ -43,6 +43,7 @@ public final class ElectionPolicy {
   private static final class PeerState {
     long lastMessageTick;
     long lastAnsweredPingTick;
+    long lastResponsiveTick;
   }
 
   private final Map<String, PeerState> peers = new LinkedHashMap<>();
@@ -67,7 +68,10 @@ public final class ElectionPolicy {
   /** The ticks since the last heartbeat in which the other followers were silent too. */
   private int isolatedTickCount;
 
-  /** The last leader that this replica followed, and the last that timed out, until it is heard. */
+  /**
+   * The last leader that this replica followed, and the last that timed out, until it answers in
+   * time.
+   */
   private @Nullable PeerState lastLeader;
 
   private @Nullable PeerState replacedLeader;
@@ -133,20 +137,24 @@ public final class ElectionPolicy {
 
   /** Records a Raft message of any type. */
   public void recordMessage(String peerId) {
-    PeerState peer = getPeer(peerId);
-    if (peer.equals(replacedLeader)) {
-      replacedLeader = null;
-      // The longest timeout would not have saved a leader that was paused for longer.
-      if (isHeardWithin(peer, computeTimeoutTicks(MAX_TIMEOUT_FACTOR))) {
-        setTimeoutFactor(Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
-      }
-    }
-    peer.lastMessageTick = tickCount;
+    getPeer(peerId).lastMessageTick = tickCount;
   }
 
   public void recordPong(String peerId, long pingTick) {
     recordMessage(peerId);
-    getPeer(peerId).lastAnsweredPingTick = pingTick;
+    PeerState peer = getPeer(peerId);
+    peer.lastAnsweredPingTick = pingTick;
+    if (!isResponsive(peer)) {
+      return;
+    }
+    if (peer.equals(replacedLeader)) {
+      replacedLeader = null;
+      // The longest timeout would not have saved a leader that was paused or slow for longer.
+      if (tickCount - peer.lastResponsiveTick < computeTimeoutTicks(MAX_TIMEOUT_FACTOR)) {
+        setTimeoutFactor(Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
+      }
+    }
+    peer.lastResponsiveTick = tickCount;
   }
 
   /** Records an append or snapshot request of the leader. */

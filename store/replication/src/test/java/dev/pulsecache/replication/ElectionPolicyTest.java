@@ -93,6 +93,16 @@ class ElectionPolicyTest {
   }
 
   @Test
+  void leaderThatStaysSlowLeavesTheTimeoutUnchanged() {
+    assertThat(countTicksUntilElection(4, 0, 100)).isEqualTo(7);
+    policy.recordLeader("local", ++term);
+    assertThat(countTicksUntilElection(4, 0, 20)).isEqualTo(NEVER);
+    startTerm();
+
+    assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(6);
+  }
+
+  @Test
   void crashOrHandoverLeavesTheTimeoutUnchanged() {
     policy.recordLeader(null, term);
     assertThat(countTicksUntilElection(SILENT, 0, 10)).isEqualTo(NEVER);
