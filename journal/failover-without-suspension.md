@@ -56,3 +56,10 @@ the seconds with a read p50 above 100 ms.
 
 **With idle cores it gains nothing.** The same chain ran once per build on real processes, with 240,000 keys, six cores and about two of them busy. The slowest write after two pauses and a crash took 1,163, 979 and 457 ms before, and 1,253, 946 and 436 ms after.
 Read p99 in the worst second was 676, 514 and 88 ms before, and 815, 573 and 74 ms after. A suspension lets the results resume one by one, and a lapse ends only with the last key. No reply was stale. The change is for saturated hosts, and was not measured on any.
+
+**A tenth of the holiday peak** (45 hosts, 60,000 requests/s, `--key-share 0.1`, the threshold scaled to 410 entries) lost a zone by a crash with no failed request and 0.66 lost checkout-seconds, and suspended 4,600 results. An earlier commit failed 22 to 73% of the requests for 12 s,
+and suspended 540,000. That commit also lacks the new admission control and the changes for failed zones, and no run separates them. The simulation does not scale the threshold with `--key-share`, so merged caches are suspended where real ones would lapse.
+
+**It may cost errors when a leader's host is slow.** `brownout-at-peak.yaml` allows 1% in that window, and ran at the small scale of [short leases](short-leases.md#measurements), where three holders just exceed the threshold and the hosts' packet rate is the limit.
+With the default seed, three builds with the lapse failed 2.8, 4.6 and 1.0%, and two without it less than 0.03%. With three other seeds, neither variant failed more than 0.01%. The failures are refusals while the new leader's host has a packet queue of
+100 to 160 ms, which it has in both variants. A threshold of 16,384 would avoid the lapse there. It was not chosen, because the services with a row per product would then suspend in a zone's loss, and most pages depend on them.

@@ -71,7 +71,7 @@ table above, and the causes were not separated: the slow leader lost 6.2 checkou
 | A shard has no majority for 4 s | 3.10 | 4.08 |
 
 Nearly all failures are refusals during the lost majority, which a 4 s lease almost outlasts. After the leader's crash, results were suspended twice and read p50 stayed above 150 ms for at least 6 s, on hosts with a low packet limit.
-So the short lease helps when holders fail, and hurts when a busy store does. A lease that a leader lengthens while its own quorum or loop is slow might have both; it must first log the longer wait for its successor.
+Those refusals came from the store's client, and [a longer wait](shard-outage-wait.md) removed them. So the short lease helps when holders fail, and hurts when a busy store does. A lease that a leader lengthens while its own quorum or loop is slow might have both; it must first log the longer wait for its successor.
 
 **What the wait for a shard (R23) gains by itself.** Only its limit differs. The pause has scale 0.005 and 12 hosts, and the crash scale 0.01; both end 6 s after the fault, so their checkout counts are small.
 
