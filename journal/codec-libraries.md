@@ -46,3 +46,4 @@ Encoding on a miss could be skipped if the response carried a fingerprint of the
 every cached response. It was not built. Forwarding without that proof would pass on a field that the gateway's type omits on purpose.
 
 [Goodput with library codecs](library-codec-goodput.md#each-change) has the effect of each change in a cluster.
+A handler that returns a cached value of 50 KB (`cached-page.yaml`, 5,000 requests/s, all processes, one run each) costs 91 µs per request, and 95 µs with padding.
