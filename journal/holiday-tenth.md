@@ -64,3 +64,35 @@ Sending 80 million final rows to the coordinator would take about 10 GB. Each le
 The first run led to four changes: leases [lapse during a failover](failover-without-suspension.md), admission has a new limiter, a failed zone no longer stops the hits of the others, and the fleet is
 sized by its cached load. Each was tried only with small caches or in the simulation, which had both missed the first run's failure. Do they hold with 10 million results and slow hosts, and what is the next limit?
 The cluster and the faults are the same. The first fault comes 30 s later, after 4.5 million requests.
+
+## Second run
+
+The code of `7d1094f6`, with `pullwick-holiday-sizing.yaml`, one run, 41 core-hours. The ramp reached 36,000 requests/s at second 115 and 60,000 at second 370. The faults came at seconds 200, 255 and 425.
+All 14,178,794 replies were checked, with no violation. Two of the 21 objectives were met. The machines were new ones, and the hypervisor took a median of 0.3 and up to 2.7 of their four cores.
+**The run does not separate the four changes, and the sizing is a change of the deployment, not of the product.**
+
+| State | Errors, first run | Second run | Read p50 / p99, ms | Lost checkout-seconds, first and second run |
+|---|--:|--:|--:|--:|
+| 36,000/s | 0.37% | 0.12% | 11 / 307 | |
+| A zone is paused, from 10 s on | 58% | 21% | p99 2,851 | 13.6, 8.1 |
+| It has resumed | 34% | 6.9% | p99 668 | |
+| A zone is dead, from 10 s on | 45% | 19% | p99 1,966 | 7.9, 6.2 |
+| It restarts | 31% | 4.9% | p99 672 | |
+| 60,000/s | 36% | 0.098% | 29 / 514 | |
+| A zone is paused at that rate | 79% | 56% | p99 778 | 13.1, 10.7 |
+
+The latency during an outage rose, because requests now wait where they were refused. In the last 5 s before the third fault, 60,000 requests/s had no error, a read p50 of 16 ms and a p99 of 195 ms, on 68 cores
+of JVM time (1,140 µs per request). The caches were still warming.
+
+Elections took 0.6 to 0.9 s, and the first two faults suspended at most 150,000 results where they had suspended millions. What remains, by its share of the errors:
+
+| Limit | Evidence |
+|---|---|
+| The lost zone's shops are cold in the survivors, and a few hosts saturate. | New results rose from 55,000 to between 78,000 and 123,000 a second, on two thirds of the hosts. The median survivor had 0.8 idle cores, and five or six had less than 0.4, through steal or a busy shop. |
+| Admission answers a saturated host by refusing at every gateway. | A limit belongs to an endpoint, whatever instances its request needs. `get_cart` had 40% of the refusals. |
+| Checkouts wait behind the reads that the failover held back. | Those reads start together, and `product_card` had a queue delay of 1.5 s. |
+| Leaders still do not return. | The zones led 8, 0 and 2 shards after the crash, so the last pause took eight shards. It outlasted the lapse, and 33,000 results a second were then recomputed for lost links. |
+| A resumed zone returns slowly. | 2.5 million results were suspended 5 s after it resumed, and it served 40% of its share after 30 s. |
+
+For the run at full size: starting took 75 to 90 s and loading 55 s, so about 2.5 minutes precede the traffic. The first fault should come after at least 60 million requests, or it measures a cold cache.
+Pause or kill one zone per run, because the first loss leaves the leaders uneven.
