@@ -28,10 +28,12 @@ import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.TraceSpan;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,6 +48,8 @@ public final class Dispatcher {
   private static final long RERUN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long AUDIT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  final Queue<PeerRequest> requestsWithDeferredNotice = new ArrayDeque<>();
 
   private final HandlerServices services;
   private final Caller caller;
@@ -324,6 +328,7 @@ public final class Dispatcher {
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
+    requestsWithDeferredNotice.removeIf(request -> request.checkNoticeSent(nowNs));
     admission.tick(nowNs, services.scheduler().getLoopDelayNs());
     admissionController.recordResultCount(manager.countCachedRecords());
     if (manager.hasShardOutage()) {

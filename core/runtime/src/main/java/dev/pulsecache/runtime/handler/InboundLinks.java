@@ -122,6 +122,10 @@ public final class InboundLinks {
       return link.getLastWriteDelayNs();
     }
 
+    void deferNotice(PeerRequest request) {
+      dispatcher.requestsWithDeferredNotice.add(request);
+    }
+
     void sendCongestionNotice(Frame.Request request, int sourceId) {
       link.send(new Frame.Congestion(request.requestId(), sourceId));
     }

@@ -3,14 +3,19 @@ package dev.pulsecache.runtime.handler;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.call.TraceSpan;
 import org.jspecify.annotations.Nullable;
 
 /** A request from another instance. Event loop only. */
 final class PeerRequest extends IncomingRequest {
+  /** A notice of a queue waits until this age for the response, with which it shares a packet. */
+  private static final long MAX_DEFERRED_NOTICE_AGE_NS = 100_000_000;
+
   final @Nullable TraceSpan span;
 
   private final InboundLinks.CallerLink link;
+  private boolean hasDeferredNotice;
 
   PeerRequest(
       HostedEndpoint endpoint,
@@ -42,11 +47,32 @@ final class PeerRequest extends IncomingRequest {
       span.endWithOutcome(outcome, endpoint.isWrite());
     }
     link.pendingReadsById.remove(frame.requestId());
+    sendDeferredNotice();
     link.sendResponse(frame, outcome);
   }
 
   @Override
   void sendCongestionNotice(int sourceId) {
-    link.sendCongestionNotice(frame, sourceId);
+    if (CongestionSource.isStall(sourceId)) {
+      link.sendCongestionNotice(frame, sourceId);
+    } else {
+      hasDeferredNotice = true;
+      link.deferNotice(this);
+    }
+  }
+
+  /** Sends the deferred notice if the request is old enough, and returns whether it is sent. */
+  boolean checkNoticeSent(long nowNs) {
+    if (nowNs - arrivalNs >= MAX_DEFERRED_NOTICE_AGE_NS) {
+      sendDeferredNotice();
+    }
+    return !hasDeferredNotice;
+  }
+
+  private void sendDeferredNotice() {
+    if (hasDeferredNotice) {
+      hasDeferredNotice = false;
+      link.sendCongestionNotice(frame, CongestionSource.QUEUE);
+    }
   }
 }
