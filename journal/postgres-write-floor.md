@@ -108,6 +108,10 @@ Each "yes" is a completed or visible write without an invalidation, and nothing 
 `SET CONSTRAINTS ALL IMMEDIATE` before a change makes the check fire inside the row trigger. No transaction commits inside a trigger, so a check that finds itself nested in one defers itself and queues another. Each check thus either passes, fails or leaves one
 behind, and the last one is never nested.
 
+The example with these triggers was alternated with the example before them, three times. Writes only ran at 1.10, 1.05 and 1.09 times the earlier rate, and PostgreSQL took 637 µs for a write instead of 712. At 85% reads the ratios
+were 1.15, 0.95 and 1.15, which shows no certain gain. Both deployments were up to three times slower in that comparison than in the others, for an unknown reason, and the new one also had the shared poll and unrelated changes of the runtime.
+Against the uncached service, separate runs gave 0.44 before and 0.47 after for writes, and 0.81 before and 0.78 after at 85% reads.
+
 **Reads wait for the commit** (`8d7384a1`, removed). A read of a key that is being committed runs its query but cannot be saved. The store instead held such a read for up to 10 ms, if the key had been cached before that write. At 85% reads, hits rose from 81.3 to 82.6%,
 and the rate from 7,912 (7,025 to 8,474) to 8,168 (7,650 to 8,559), in 11 rounds. The guess had been 14%, from assuming that all 4% of missing hits were such reads; only 2% were. Three percent does not repay holding a database connection during that wait.
 
