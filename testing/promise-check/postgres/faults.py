@@ -132,7 +132,9 @@ class Faults:
         """Three instances miss the detachment, and resume after the write that passed no barrier."""
         with pause_processes([self.cluster.find_cache(instance_id) for instance_id in INSTANCE_IDS[1:]]):
             self.database.run_pulse("detach")
-            self.record_write(partial(self.database.run_sql, INCREMENT_ALL), ALL_KEYS)
+            # A paused writer may hold locks on the other rows.
+            sql = f"{INCREMENT_ALL} WHERE id BETWEEN {IDLE_KEYS[0]} AND {IDLE_KEYS[-1]}"
+            self.record_write(partial(self.database.run_sql, sql), IDLE_KEYS)
         time.sleep(3)
         self.database.run_pulse("attach", "--state-dir", self.cluster.state_directory)
 
