@@ -24,6 +24,9 @@ shows its fields. The log named the cause. The end-to-end test therefore also re
 One run of `postgres-faults.yaml`, at 405 requests/s on a busy machine, had two crashes and two failovers, one of them beside a paused writer. All 45,748 replies and the final rows were valid.
 The crashes cost 4.0 and 3.1 checkout-seconds, and the failovers 0 and 0.65.
 
+One run of the merged storefront below, with composite keys and 665 requests/s on shared cores, had a failover after 150 s. All 87,132 replies were valid. A failover drops every result, so the
+cluster was overloaded while its caches filled: requests failed for 14 s, 2,447 in all, which cost 5.4 checkout-seconds.
+
 ## Measurements
 
 The storefront was merged by depth into seven services, at `--scale 0.004` with one instance each and PostgreSQL 15. The servers had five cores of a virtual machine whose other cores were busy. The rate
@@ -37,3 +40,6 @@ rose for only 30 s, so every run began overloaded. The strict runs had a profile
 
 The CPU time of the first two rows includes that of refusing requests. The largest cost was that a query by a composite key depended on one column. After that fix, the data service was the busiest process.
 31% of its samples were in the integration or beneath it: 15 points in the driver, and 4.5 in obtaining grants.
+
+The last row has about a fifth of the baseline's CPU time per request, and 3.7 times its rate on about half of the cores. That does not establish the target, because the baseline was overloaded and
+no run was repeated. Three alternating searches with all 45 services, on a quiet machine, remain to be done; [benchmarking.md](../docs/benchmarking.md#postgresql) has the commands.
