@@ -7,6 +7,7 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.store.state.WriteReply;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import org.jspecify.annotations.Nullable;

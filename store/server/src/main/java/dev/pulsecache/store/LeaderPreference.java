@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * Decides when a leader hands over to its shard's first listed replica, so that the cluster file
  * can spread leaders over machines and zones. A handover delays writes while every grant is
  * reclaimed, so it needs a stable target on another host or in another zone, and is rate-limited. A
- * warm leader also waits until the target has run its {@link LeaderWarmUp}. A leader whose cache is
+ * warm leader also waits until the target has run its {@code LeaderWarmUp}. A leader whose cache is
  * in use waits until the last fault is well over.
  */
 final class LeaderPreference {

@@ -12,6 +12,18 @@ import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteId;
 import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
+import dev.pulsecache.store.read.ReadPipeline;
+import dev.pulsecache.store.state.ExternalBlocks;
+import dev.pulsecache.store.state.RowTable;
+import dev.pulsecache.store.state.ShardLayout;
+import dev.pulsecache.store.state.ShardState;
+import dev.pulsecache.store.state.WriteReply;
+import dev.pulsecache.store.term.OwnershipCheck;
+import dev.pulsecache.store.term.PendingWrite;
+import dev.pulsecache.store.term.StoreContext;
+import dev.pulsecache.store.term.TermLog;
+import dev.pulsecache.store.write.BlockGroups;
+import dev.pulsecache.store.write.WritePipeline;
 import dev.pulsecache.transport.WitnessLinks;
 import java.util.List;
 import java.util.UUID;
@@ -20,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /** What a replica holds only while it leads, and discards as a whole when the term ends (R10). */
-final class LeaderTerm {
+public final class LeaderTerm {
   private static final WriteReply NOT_LEADER = WriteReply.createError(Status.NOT_LEADER, "");
 
   /** The longest time for which a handover refuses new writes while earlier ones finish. */
@@ -40,12 +52,12 @@ final class LeaderTerm {
     TRANSFERRING
   }
 
-  final OriginManager manager;
+  public final OriginManager manager;
   final ExternalBlocks blocks;
   final ReadPipeline reads;
-  final WritePipeline pipeline;
-  final OwnershipCheck ownership;
-  final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+  public final WritePipeline pipeline;
+  public final OwnershipCheck ownership;
+  public final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private final StoreContext context;
   private final ShardState shardState;
@@ -84,7 +96,7 @@ final class LeaderTerm {
   }
 
   /** Logs the layout {@code rows}, which take effect at once. */
-  void adoptRows(List<KeyValue> rows) {
+  public void adoptRows(List<KeyValue> rows) {
     rows.forEach(ownership.layout::applyRow);
     submitLocalWrite(rows.stream().<WriteOperation>map(WriteOperation.Put::new).toList(), _ -> {});
   }
@@ -96,15 +108,15 @@ final class LeaderTerm {
     rowListener.accept(row);
   }
 
-  void setRowListener(Consumer<KeyValue> listener) {
+  public void setRowListener(Consumer<KeyValue> listener) {
     rowListener = listener;
   }
 
-  RowTable getRows() {
+  public RowTable getRows() {
     return shardState.rows;
   }
 
-  long getTermId() {
+  public long getTermId() {
     return log.getTermId();
   }
 
@@ -167,7 +179,7 @@ final class LeaderTerm {
   }
 
   /** The future may never complete if the term ends first. */
-  CompletableFuture<WriteReply> commitLocalWrite(List<WriteOperation> operations) {
+  public CompletableFuture<WriteReply> commitLocalWrite(List<WriteOperation> operations) {
     var reply = new CompletableFuture<WriteReply>();
     submitLocalWrite(operations, reply::complete);
     return reply;

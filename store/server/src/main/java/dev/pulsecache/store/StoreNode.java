@@ -16,8 +16,18 @@ import dev.pulsecache.runtime.Meters;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.admission.TimedLink;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
+import dev.pulsecache.store.backup.BackupSource;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.store.reshard.LayoutSync;
+import dev.pulsecache.store.reshard.MoveDriver;
+import dev.pulsecache.store.state.RowTable;
+import dev.pulsecache.store.state.ShardLayout;
+import dev.pulsecache.store.state.ShardUsage;
+import dev.pulsecache.store.term.ClassPathMonitor;
+import dev.pulsecache.store.term.FunctionRunner;
+import dev.pulsecache.store.term.StoreContext;
+import dev.pulsecache.store.term.StoreMetrics;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -216,7 +226,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     return description;
   }
 
-  int getLinkPort() {
+  public int getLinkPort() {
     return linkPort;
   }
 

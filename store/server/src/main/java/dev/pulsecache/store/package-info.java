@@ -1,16 +1,16 @@
 /**
  * One replica of the sharded key-value store. {@link dev.pulsecache.store.StoreNode} is the entry
- * point. Every class is confined to the process's event loop unless it says otherwise. Read each
- * part from its first class:
+ * point. This package handles leadership and client links; start at {@code Replica} and {@code
+ * LeaderTerm}. Every class here and in the following packages is confined to the process's event
+ * loop unless it says otherwise.
  *
  * <ul>
- *   <li>Leadership: {@code Replica}, {@code LeaderTerm}, {@code ClientLink}, {@code Relays}
- *   <li>Reads: {@code ReadPipeline}, {@code ReadQueue}, {@code RangeScan}
- *   <li>Writes: {@code WritePipeline}, {@code BatchEvaluator}, {@code TermLog}
- *   <li>Replicated state: {@code ShardState}, {@code Command}, {@code RowTable}, {@code
- *       SnapshotFormat}
- *   <li>Resharding: {@code Reshard}, {@code RangeMove}, {@code OwnershipCheck}
- *   <li>Backups: {@code Backup}, {@code BackupViews}, {@code Restore}
+ *   <li>{@code state}: the replicated rows, sessions and layout
+ *   <li>{@code read} and {@code write}: the leader's pipelines
+ *   <li>{@code term}: what both pipelines share
+ *   <li>{@code reshard} and {@code backup}: resharding, backups and restores
+ *   <li>{@code bulk}: their access to the rows of remote shards
+ *   <li>{@code warmup}: a private shard that makes the JVM compile this code early
  * </ul>
  */
 @NullMarked

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.store.backup.Restore;
+import dev.pulsecache.store.state.ShardLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.StoreClient;
+import dev.pulsecache.store.state.ShardLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

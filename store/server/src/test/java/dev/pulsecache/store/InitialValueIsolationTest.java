@@ -15,6 +15,7 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.store.term.FunctionRunner;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

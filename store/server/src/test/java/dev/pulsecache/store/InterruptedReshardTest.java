@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.store.reshard.Reshard;
+import dev.pulsecache.store.state.ShardLayout;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -17,6 +17,8 @@ import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.store.reshard.RangeMove;
+import dev.pulsecache.store.state.ShardLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

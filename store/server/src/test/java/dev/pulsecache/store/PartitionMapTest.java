@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.store.bulk.PartCountResolver;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.PartitionRange;
+import dev.pulsecache.store.reshard.Reshard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

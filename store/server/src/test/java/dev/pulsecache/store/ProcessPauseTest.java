@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.store.term.FunctionRunner;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.ByteArrayOutputStream;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreReader;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.store.backup.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

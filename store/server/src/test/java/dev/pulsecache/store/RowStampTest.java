@@ -16,6 +16,7 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.store.backup.BackupManifest;
 import dev.pulsecache.store.client.KeyValue;
 import java.nio.file.Path;
 import java.time.Duration;

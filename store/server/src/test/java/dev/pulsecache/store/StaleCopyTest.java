@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Row;
+import dev.pulsecache.store.bulk.BulkWriter;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.state.ShardLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -23,6 +23,8 @@ import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.StoreClient;
+import dev.pulsecache.store.reshard.Reshard;
+import dev.pulsecache.store.state.ShardUsage;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;

@@ -23,6 +23,8 @@ import dev.pulsecache.store.client.StoreLimits;
 import dev.pulsecache.store.client.WriteId;
 import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
+import dev.pulsecache.store.term.PendingWrite;
+import dev.pulsecache.store.write.WritePipeline;
 import dev.pulsecache.transport.IoLoop;
 import java.nio.file.Path;
 import java.time.Duration;

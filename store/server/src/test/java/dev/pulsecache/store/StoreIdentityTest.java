@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.store.bulk.BulkWriter;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.reshard.RangeMove;
+import dev.pulsecache.store.state.ShardLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -5,7 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.store.backup.Backup;
+import dev.pulsecache.store.backup.Restore;
+import dev.pulsecache.store.bulk.BulkWriter;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.reshard.RangeMove;
+import dev.pulsecache.store.state.ShardLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster of {@link TestApplication}, and the steps of its clients and its operator. */
-abstract class StoreScenario {
+public abstract class StoreScenario {
   @TempDir Path directory;
   @AutoClose StoreCluster cluster;
 
@@ -55,7 +60,7 @@ abstract class StoreScenario {
         .join();
   }
 
-  static List<Key<Long>> createKeys(Table<Long> table, int count) {
+  public static List<Key<Long>> createKeys(Table<Long> table, int count) {
     return IntStream.range(0, count).mapToObj(index -> table.getKey("key-" + index)).toList();
   }
 

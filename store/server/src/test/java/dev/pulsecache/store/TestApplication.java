@@ -9,16 +9,17 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.store.read.ReadQueue;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 
 /** The service {@code app}, with instances {@link #READER} and {@link #WRITER}. */
-final class TestApplication implements Application {
+public final class TestApplication implements Application {
   static final String READER = "app-0";
   static final String WRITER = "app-1";
 
-  static final Table<Long> COUNTERS = Table.of("counters", Long.class);
+  public static final Table<Long> COUNTERS = Table.of("counters", Long.class);
   static final Table<Long> ACCOUNTS = Table.of("accounts", Long.class).withPartitionParts(1);
   static final Table<Long> SQUARES = Table.of("squares", Long.class);
   static final Table<Long> SLOW_ROWS = Table.of("slow_rows", Long.class);

@@ -1,0 +1,183 @@
+package dev.pulsecache.store.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.InitialValueFunction;
+import dev.pulsecache.store.client.WriteId;
+import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.store.state.RowKey;
+import dev.pulsecache.store.state.RowTable;
+import dev.pulsecache.store.state.ShardState;
+import dev.pulsecache.store.state.WriteReply;
+import dev.pulsecache.store.term.FunctionFailures;
+import dev.pulsecache.store.term.FunctionRunner;
+import dev.pulsecache.store.term.OwnershipCheck;
+import dev.pulsecache.store.term.PendingWrite;
+import dev.pulsecache.store.term.StoreContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to evaluate writes whose keys are locked. It may end before the last write.
+ *
+ * <p>The constructor reads the state that is confined to the event loop. {@link #run} reads only
+ * rows, so it can continue on another thread. After a timeout, nothing reads what it computes.
+ */
+final class BatchEvaluation implements FunctionRunner.Task {
+  /** No further write starts after this time, so each has nearly all of the runner's timeout. */
+  private static final long MAX_START_DELAY_NS = 50_000_000;
+
+  private static final WriteReply DEADLINE_PASSED =
+      WriteReply.createError(Status.UNAVAILABLE, "the deadline passed in the shard's write queue");
+
+  final BatchEvaluator evaluator;
+  final PendingRows.Reservation reservation;
+
+  /** The replies of the leading writes that were evaluated. */
+  final List<WriteReply> replies = new ArrayList<>(1);
+
+  private final StoreContext context;
+  private final ShardState state;
+  private final OwnershipCheck ownership;
+  private final PendingRows pendingRows;
+  private final List<PendingWrite> writes;
+  private final List<@Nullable WriteReply> knownReplies = new ArrayList<>(1);
+  private final Consumer<BatchEvaluation> onEvaluated;
+  private volatile @Nullable PendingWrite functionWrite;
+  private volatile @Nullable String runningFunctionName;
+  private volatile @Nullable RowKey runningKey;
+
+  BatchEvaluation(
+      StoreContext context,
+      ShardState state,
+      OwnershipCheck ownership,
+      PendingRows pendingRows,
+      List<PendingWrite> writes,
+      Consumer<BatchEvaluation> onEvaluated) {
+    this.context = context;
+    this.state = state;
+    this.ownership = ownership;
+    this.writes = writes;
+    this.onEvaluated = onEvaluated;
+    this.pendingRows = pendingRows;
+    this.reservation = pendingRows.new Reservation();
+    this.evaluator =
+        new BatchEvaluator(
+            state,
+            context.registry(),
+            context.getClusterVersion(),
+            RowTable.MAX_HEAP_BYTES,
+            reservation,
+            this::enterFunction);
+    long nowNs = context.clock().getMonotonicNs();
+    for (PendingWrite write : writes) {
+      WriteReply reply = findReply(write, nowNs);
+      knownReplies.add(reply);
+      if (reply == null && functionWrite == null && findFunctionName(write) != null) {
+        functionWrite = write;
+      }
+    }
+  }
+
+  private @Nullable WriteReply findReply(PendingWrite write, long nowNs) {
+    WriteId id = write.request.id();
+    WriteReply recorded = evaluator.findRecordedReply(id);
+    if (recorded != null) {
+      return recorded;
+    } else if (write.timedOutFunctionName != null) {
+      return evaluator.recordReply(
+          id, FunctionFailures.describeTimeout(write.timedOutFunctionName));
+    } else if (nowNs >= write.deadlineNs) {
+      return DEADLINE_PASSED;
+    }
+    String functionName = findFunctionName(write);
+    if (functionName != null && context.functions().isDisabled(functionName)) {
+      return FunctionFailures.describeDisabled(functionName);
+    }
+    WriteReply refusal =
+        ownership.checkWrite(write, context.getClusterVersion(), evaluator::addLayoutRow);
+    return refusal == null || ownership.isRetryRequest(refusal)
+        ? refusal
+        : evaluator.recordReply(id, refusal);
+  }
+
+  /**
+   * Returns the write's first update function, or else an initial value function that it may call.
+   */
+  private @Nullable String findFunctionName(PendingWrite write) {
+    InitialValueFunction initialValues = null;
+    for (WriteOperation operation : write.request.operations()) {
+      if (operation instanceof WriteOperation.Apply apply) {
+        if (context.registry().findUpdateFunction(apply.functionName()) != null) {
+          return apply.functionName();
+        }
+      } else if (initialValues == null && BatchEvaluator.readsRow(operation)) {
+        initialValues = context.registry().findInitialValueFunction(operation.operand().key());
+      }
+    }
+    return initialValues == null ? null : initialValues.getName();
+  }
+
+  /**
+   * Calls {@code onEvaluated} on the event loop: at once, unless the application's code may run.
+   */
+  void start() {
+    if (functionWrite == null) {
+      run();
+      handleReturn();
+    } else {
+      context.functions().startTask(this);
+    }
+  }
+
+  @Override
+  public void run() {
+    long lastStartNs = context.clock().getMonotonicNs() + MAX_START_DELAY_NS;
+    do {
+      PendingWrite write = writes.get(replies.size());
+      WriteReply reply = knownReplies.get(replies.size());
+      if (reply == null && findFunctionName(write) != null) {
+        functionWrite = write;
+      }
+      replies.add(reply == null ? evaluator.evaluateWrite(write.request) : reply);
+    } while (replies.size() < writes.size()
+        && evaluator.getEvaluatedBytes() < WritePipeline.TARGET_BYTES
+        && context.clock().getMonotonicNs() < lastStartNs);
+  }
+
+  @Override
+  public String getFunctionName() {
+    String running = runningFunctionName;
+    return running != null
+        ? running
+        : requireNonNull(findFunctionName(requireNonNull(functionWrite)));
+  }
+
+  @Override
+  public @Nullable RowKey getKey() {
+    return runningKey;
+  }
+
+  private void enterFunction(String name, RowKey key) {
+    if (context.functions().isRefused(name, key)) {
+      throw new FunctionFailures.DisabledException(name);
+    }
+    runningFunctionName = name;
+    runningKey = key;
+  }
+
+  @Override
+  public void handleReturn() {
+    onEvaluated.accept(this);
+  }
+
+  @Override
+  public void handleTimeout() {
+    requireNonNull(functionWrite).timedOutFunctionName = getFunctionName();
+    reservation.release();
+    new BatchEvaluation(context, state, ownership, pendingRows, writes, onEvaluated).start();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.pulsecache.store.term;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.config.ApplicationConfig;
+import dev.pulsecache.config.ClusterFile;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.zip.ZipEntry;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ValueVersionTest {
+  /** Lists no class path, as when the jars are in lib/applications. */
+  private static final ApplicationConfig CONFIG =
+      requireNonNull(ClusterFile.parse("application: {class: Shop}").getConfig().application());
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"values 1.jar", "application.jar"})
+  void followsTheContentOfEveryLoadableJar(String listedJar) throws IOException {
+    long version = computeVersion("first", listedJar, 100);
+
+    assertThat(computeVersion("copy", listedJar, 100)).isEqualTo(version);
+    assertThat(computeVersion("changed", listedJar, 200)).isNotEqualTo(version);
+  }
+
+  private long computeVersion(String name, String listedJar, int initialValue) throws IOException {
+    Path installation = Files.createDirectory(directory.resolve(name));
+    writeJar(installation.resolve("application.jar"), "absent.jar library.jar", 0);
+    writeJar(installation.resolve("library.jar"), "application.jar values%201.jar", 0);
+    writeJar(installation.resolve("values 1.jar"), "", initialValue);
+    try (var loader =
+        new URLClassLoader(new URL[] {installation.resolve(listedJar).toUri().toURL()})) {
+      return ValueVersion.computeVersion(CONFIG, loader);
+    }
+  }
+
+  private static void writeJar(Path file, String classPath, int content) throws IOException {
+    var manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, classPath);
+    manifest.getMainAttributes().putValue("Content", Integer.toString(content));
+    var entry = new ZipEntry("META-INF/MANIFEST.MF");
+    entry.setTime(0);
+    try (var jar = new JarOutputStream(Files.newOutputStream(file))) {
+      jar.putNextEntry(entry);
+      manifest.write(jar);
+    }
+  }
+
+  @Test
+  void followsTheNamesInAClassDirectory() throws IOException {
+    Path file = Files.writeString(directory.resolve("discount.txt"), "30");
+    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      long version = ValueVersion.computeVersion(CONFIG, loader);
+      Files.move(file, directory.resolve("discount.txt.disabled"));
+
+      assertThat(ValueVersion.computeVersion(CONFIG, loader)).isNotEqualTo(version);
+    }
+  }
+}
