@@ -37,8 +37,8 @@ libraries. `git archive` writes it into `bin/find-commit`.
 
 ## What remains of wire version 2
 
-No link accepts it. `Grantor` and `HolderMonitor` keep one check each, because the simulator draws a random number per link to exercise them.
-Removing that draw would change the schedule of every regression seed.
+Nothing. `Grantor` and `HolderMonitor` kept one check each until `6802b71a`, because the simulator drew a random number per link to exercise them, and
+removing that draw changes the schedule of every regression seed. The last remnant was the decoder's acceptance of a frame without revocations.
 
 ## Results
 

@@ -32,18 +32,16 @@ final class RevocationCodec {
     }
   }
 
-  /** Those that the frame lacks, as in wire version 2, are unknown. */
   static List<Revocation> readRevocations(ByteBuf input, int count) {
     var revocations = new Revocation[count];
     int index = 0;
-    while (index < count && input.isReadable()) {
+    while (index < count) {
       int endIndex = index + readBoundedVarint(input, "run length", count - index);
       FillCause cause = readEnum(input, "revocation cause", CAUSES);
       byte[] key = WirePrimitives.readBytes(input, "key length", Revocation.MAX_KEY_BYTES);
       Arrays.fill(revocations, index, endIndex, new Revocation(cause, key));
       index = endIndex;
     }
-    Arrays.fill(revocations, index, count, Revocation.UNKNOWN);
     return Arrays.asList(revocations);
   }
 }

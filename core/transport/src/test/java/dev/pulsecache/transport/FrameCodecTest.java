@@ -151,6 +151,7 @@ class FrameCodecTest {
     "07000001 00 07000008 0000000000000000, truncated",
     "07000009 000000000000000000, 1 trailing bytes",
     "04000003 ffff03, grant id count is 65535",
+    "04000002 01 02, truncated",
     "0400000b ffffffffffffffffffffff, varint is longer",
     "02000005 01 00 ffff7f, payload length is 2097151",
     "02000002 01 7f, status is 127",
