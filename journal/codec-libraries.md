@@ -47,3 +47,22 @@ every cached response. It was not built. Forwarding without that proof would pas
 
 [Goodput with library codecs](library-codec-goodput.md#each-change) has the effect of each change in a cluster.
 A handler that returns a cached value of 50 KB (`cached-page.yaml`, 5,000 requests/s, all processes, one run each) costs 91 µs per request, and 95 µs with padding.
+
+## Removing the encoder for flat records
+
+`FlatRecordEncoder` printed records of integers and plain ASCII strings by hand, and left every other value to Jackson. It was a second implementation of the format of cache keys and rows, so it was
+removed, although it was faster. Commit `c45070ec` still has it.
+
+Jackson writes the same bytes, with and without Blackbird. We compared about 280,000 random values of 15 record types, which had unusual component names, extra constructors, factory methods and
+overridden accessors, and found no difference. `JsonCodecTest.flatRecordKeepsTheBytesOfEarlierReleases` now pins the bytes.
+
+The builds ran alternately, three times each, on a heavily loaded machine. An encoding is the CPU time of the best of ten rounds. A hit is the mean of `HitBenchmark` with 1,000 keys and one thread.
+
+| | By hand | Jackson and Blackbird |
+|---|--:|--:|
+| Encoding two `long` values | 80, 61, 72 ns; 176 B | 265, 234, 304 ns; 504 B |
+| Encoding two integers and a string of 10 characters | 144, 110, 144 ns; 240 B | 327, 279, 416 ns; 528 B |
+| A hit through the API | 627, 561, 576 ns | 884, 797, 879 ns |
+
+The removal costs 170 to 270 ns and about 300 bytes of allocation per encoding, and makes an in-process hit 41% to 52% slower. Its effect on a cluster's goodput was not measured.
+[An earlier measurement](in-process-hit.md#does-the-flat-encoder-show-end-to-end), without Blackbird, found 6% to 15% of a gateway's HTTP hits per CPU-second.

@@ -34,4 +34,4 @@ were loaded in turn on one core of a shared machine. Thousands of hits per CPU-s
 | 2 | 55, 53 | 47 |
 | 3 | 47, 43, 41 | 46, 42, 36 |
 
-That is 6% to 15%, and more while the JVM is warming up. It stays.
+That is 6% to 15%, and more while the JVM is warming up. It stayed, until [it was removed](codec-libraries.md#removing-the-encoder-for-flat-records) so that only Jackson defines the format.

@@ -71,7 +71,6 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
-  private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, Parameter> parametersByName = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
@@ -86,7 +85,6 @@ public final class JsonCodec<T> implements Codec<T> {
     strictReader = MAPPER.readerFor(type);
     writer = mapper.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
-    flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
       Map<String, String> jsonNames = new HashMap<>();
       JacksonContexts.createDecodingContext()
@@ -228,8 +226,7 @@ public final class JsonCodec<T> implements Codec<T> {
   public byte[] encode(T value) {
     if (plainFacts != null && value != null) {
       // Jackson goes first, because it bounds the depth.
-      byte[] json = flatEncoder == null ? null : flatEncoder.tryEncode(value);
-      json = json == null ? writer.writeValueAsBytes(value) : json;
+      byte[] json = writer.writeValueAsBytes(value);
       if (plainFacts.type().isLossless(value)) {
         return json;
       }

@@ -218,11 +218,24 @@ class JsonCodecTest {
   void flatRecordEncodesAsJacksonDoes() {
     var mapper = CanonicalJson.MAPPER;
     Codec<Flat> codec = Codec.json(Flat.class);
-    assertThat(FlatRecordEncoder.tryCreate(Flat.class)).isNotNull();
 
     for (int code = -1; code < 300; code++) {
       var flat = new Flat(Long.MIN_VALUE >> code, code < 0 ? null : "a" + (char) code, code);
       assertThat(codec.encode(flat)).isEqualTo(mapper.writeValueAsBytes(flat));
+    }
+  }
+
+  /** These bytes are cache keys and stored rows, so they must be the same in every release. */
+  @Test
+  void flatRecordKeepsTheBytesOfEarlierReleases() {
+    Codec<Flat> codec = Codec.json(Flat.class);
+
+    for (char character = ' '; character <= '~'; character++) {
+      if (character != '"' && character != '\\' && character != '/') {
+        assertThat(codec.encode(new Flat(Long.MIN_VALUE, "a" + character, 7)))
+            .asString(UTF_8)
+            .isEqualTo("{\"store\":-9223372036854775808,\"name\":\"a%c\",\"count\":7}", character);
+      }
     }
   }
 
