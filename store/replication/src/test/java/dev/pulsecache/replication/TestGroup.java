@@ -335,7 +335,13 @@ public final class TestGroup implements AutoCloseable {
                 .schedule(
                     () -> context.fireChannelRead(message),
                     delaysBySenderId.get(peerId).toNanos(),
-                    TimeUnit.NANOSECONDS);
+                    TimeUnit.NANOSECONDS)
+                .addListener(
+                    delivery -> {
+                      if (delivery.isCancelled()) { // The event loop has stopped.
+                        ReferenceCountUtil.release(message);
+                      }
+                    });
       } else {
         context.fireChannelRead(message);
       }

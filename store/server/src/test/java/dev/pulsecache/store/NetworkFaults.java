@@ -4,6 +4,7 @@ import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -12,13 +13,14 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Silently delays the bytes that processes receive, as TCP does across a partition. */
 public final class NetworkFaults {
   private volatile BiPredicate<String, String> isBlocked = (_, _) -> false;
   private final Map<List<String>, Duration> delaysByPath = new ConcurrentHashMap<>();
 
-  private record Event(long dueNs, Runnable delivery) {}
+  private record Event(long dueNs, @Nullable Object message, Runnable delivery) {}
 
   /** Blocks the traffic for which {@code filter} accepts the sender's and the receiver's id. */
   public void blockTraffic(BiPredicate<String, String> filter) {
@@ -52,18 +54,25 @@ public final class NetworkFaults {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      enqueueEvent(context, () -> context.fireChannelRead(message));
+      enqueueEvent(context, message, () -> context.fireChannelRead(message));
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      enqueueEvent(context, context::fireChannelReadComplete);
+      enqueueEvent(context, /* message= */ null, context::fireChannelReadComplete);
     }
 
-    private void enqueueEvent(ChannelHandlerContext context, Runnable event) {
+    /** An event loop that stops cancels the scheduled delivery. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      events.forEach(event -> ReferenceCountUtil.release(event.message));
+      events.clear();
+    }
+
+    private void enqueueEvent(ChannelHandlerContext context, @Nullable Object message, Runnable event) {
       Duration delay =
           delaysByPath.getOrDefault(List.of(getSenderId(context), receiverId), Duration.ZERO);
-      events.add(new Event(System.nanoTime() + delay.toNanos(), event));
+      events.add(new Event(System.nanoTime() + delay.toNanos(), message, event));
       if (events.size() == 1) {
         deliverEvents(context);
       }
