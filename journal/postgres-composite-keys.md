@@ -37,6 +37,12 @@ The first run revoked up to 14,000 results a second. The second was stopped befo
 conjunctions. Seven seeds gave 38,640 equal answers. The eighth failed in the same way with composite keys turned off: after DDL changed a column's type, an untracked query returned SQLSTATE 0A000
 where the plain driver prepares it again. That was a separate bug.
 
+An independent review on PostgreSQL 15 compared 32 queries with the database after each of 60 random writes, on seven tables. The queries had NULL parts, equal values in both columns, `OR`, `IN`,
+row comparisons, self-joins, outer joins and subqueries. The tables had mixed numeric types, floats, `char(n)`, a nondeterministic collation, `citext` and partitions. All 13,440 answers were equal;
+9,738 were cached after the write, and 1,387 changed with it. That test takes over two minutes and was not kept. Shorter tests cover changes of constraints, partitions and the upgrade.
+
+The review found one cost: a changed `signature` takes the table's lock, so the upgrade now waits for writers of a table with a composite key.
+
 ## Left open
 
-A join on several columns, and a condition on a prefix of two columns of a longer key, still depend on one column. A row comparison such as `(store, product) IN (...)` was not examined.
+A join on several columns, and a condition on a prefix of two columns of a longer key, still depend on one column. Whether a row comparison such as `(store, product) IN (...)` uses the composite key was not examined.

@@ -99,6 +99,48 @@ final class CompositeKeyTest extends TrackerTestBase {
     assertFresh(query, "22", "UPDATE stock SET level = 5 WHERE level = 22", "5");
   }
 
+  /** The result is cached between the two migrations. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE stock DROP CONSTRAINT stock_pkey   | ALTER TABLE stock ADD PRIMARY KEY (item, shop)
+          ALTER TABLE stock ADD UNIQUE (item, shop)      | ALTER TABLE stock DROP CONSTRAINT stock_pkey
+          ALTER TABLE stock RENAME day TO "a;1,2"        | ALTER TABLE stock DROP "a;1,2"
+          ALTER TABLE stock ADD UNIQUE (shop, item)      | ALTER INDEX stock_pkey RENAME TO stock_key
+          """)
+  void followsChangeOfConstraints(String firstMigration, String secondMigration) {
+    var query = new Query(SELECT_LEVEL, "int:2", "int:2");
+    commitSql(firstMigration);
+    assertFresh(query, "22", "UPDATE stock SET level = 4 WHERE level = 22", "4");
+    cacheQuery(query);
+    commitSql(secondMigration + "; UPDATE stock SET level = 5 WHERE level = 4");
+    assertStaysCached(query, UNRELATED_WRITE.replace("(2, 2)", "(1, 2)"));
+    assertFresh(query, "5", "UPDATE stock SET level = 6 WHERE level = 5", "6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sales", "first_sales"})
+  void followsRowBetweenPartitions(String table) throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE TABLE sales (shop int, item int, total int, PRIMARY KEY (shop, item)) PARTITION BY LIST (shop);
+        CREATE TABLE first_sales (total int, item int NOT NULL, shop int NOT NULL);
+        ALTER TABLE sales ATTACH PARTITION first_sales FOR VALUES IN (1);
+        CREATE TABLE other_sales PARTITION OF sales DEFAULT;
+        INSERT INTO sales VALUES (1, 1, 11), (2, 2, 22);
+        SELECT pulse.track_table('sales')
+        """);
+    var query = new Query("SELECT total FROM " + table + " WHERE shop = 1 AND item = 2");
+    assertStaysCached(query, "UPDATE sales SET total = total");
+    assertFresh(query, "none", "UPDATE sales SET shop = 1 WHERE item = 2", "22");
+    assertFresh(query, "22", "UPDATE sales SET shop = 2 WHERE item = 2", "none");
+    assertFresh(query, "none", "UPDATE first_sales SET item = 2", "11");
+    assertFresh(query, "11", "TRUNCATE first_sales", "none");
+  }
+
   @Test
   void answersLikeTheDatabaseAfterRandomWrites() throws SQLException {
     var random = new Random(1);

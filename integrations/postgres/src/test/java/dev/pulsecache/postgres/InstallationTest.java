@@ -160,6 +160,32 @@ final class InstallationTest extends TrackerTestBase {
     assertStaysCached(createPriceQuery(1), "UPDATE prices SET cents = 1 WHERE id = 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void addsCompositeKeysToEarlierTriggers(int version) throws Exception {
+    installVersion(version);
+    executeSql(
+        connection,
+        """
+        CREATE TABLE stock (shop int, item int, level int, PRIMARY KEY (shop, item));
+        INSERT INTO stock VALUES (1, 1, 0), (1, 2, 0), (2, 2, 0);
+        SELECT pulse.track_table('stock')
+        """);
+    var query = new Query("SELECT level FROM stock WHERE shop = 1 AND item = 2");
+    // This session compiles the earlier trigger.
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+    executeSql(writer, "UPDATE stock SET level = 1");
+    assertThat(runQuery(query)).isEqualTo("1");
+
+    try (Connection installer = server.openConnection()) {
+      PostgresSchema.installSchema(installer);
+    }
+
+    assertStaysCached(query, "UPDATE stock SET level = 9 WHERE shop = item");
+    executeSql(writer, "UPDATE stock SET level = 2");
+    assertThat(runQuery(query)).isEqualTo("2");
+  }
+
   /** Earlier releases read these settings, and send only the digest. */
   @Test
   void acceptsReceiptOfEarlierService() throws SQLException {

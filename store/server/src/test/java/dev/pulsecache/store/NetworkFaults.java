@@ -69,7 +69,8 @@ public final class NetworkFaults {
       events.clear();
     }
 
-    private void enqueueEvent(ChannelHandlerContext context, @Nullable Object message, Runnable event) {
+    private void enqueueEvent(
+        ChannelHandlerContext context, @Nullable Object message, Runnable event) {
       Duration delay =
           delaysByPath.getOrDefault(List.of(getSenderId(context), receiverId), Duration.ZERO);
       events.add(new Event(System.nanoTime() + delay.toNanos(), message, event));
