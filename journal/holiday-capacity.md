@@ -77,6 +77,22 @@ That recovers a seventh of what the evictions cost. No policy replaces memory he
 | Unchanged rows of the feed | Nothing to gain: the store already skips them. |
 | A same-host `sponsored` | Not built. Its busiest loop uses 0.55 cores, which merged keys exaggerate. |
 
+## Losing a zone
+
+Zone 1 crashes at second 300, with `--real-time` and the sizing overlay. Merged keys refill faster than real ones and make a failover's work smaller, so these runs are optimistic.
+
+| Size and commit | Errors in the first 10 s | From 10 s | Lost checkout-seconds | The cold return |
+|---|--:|---|--:|---|
+| A tenth, key share 0.1, `2949249d` | 22 to 73% | 9%; none from 17 s | 2.7 | No errors; read p99 188 ms |
+| The same on `177b7f8f`, with the new limiter and the lapse | 22 requests | None; read p99 97 and 131 ms in two seconds | 0.5 | Not run |
+| Full, key share 0.02, `e7a5fe24`, down for 14 s | 18 to 35% | 37%; read p99 4.7 s | 3.3 | 58% errors over 12 s, and rising |
+
+The full run took 75 minutes of CPU time and 28 GiB. To fit, its budgets were 400 and 200 MiB before the simulation scaled them, which is still more per merged key than the overlay's. Before the fault it had no errors, made 3.06 calls, and reads took 50 / 220 ms.
+
+**A tenth passes where the full size fails.** The survivors' processes used only 400 of their 1,200 cores, but some hosts stayed at 97 to 100% with packet queues of 100 to 260 ms. The six busiest each held most of a shop's chain, and two of them a store leader.
+Hundreds of links stayed late, and admission refused a quarter of all requests. A tenth has 8 surviving chains and the full size 80, so the fullest is further above the mean; the full size also has ten times the catalog writes.
+The mean host is 51% busy before the loss, which leaves little room for a spread at 1.5 times the load.
+
 ## What remains
 
 **The network of the model does not allow a read p99 of 100 ms.** With the full catalog writes and hosts ten times as fast, which are at most 7% busy, reads still took 20 / 113 ms. A call between hosts takes about 8 ms there, and a cold search page is ten calls deep.

@@ -16,4 +16,5 @@ larger budgets could exceed the limit without a message, and a replica with 4 Gi
 | What if configured budgets exceed the limit? | They shrink in proportion, with a warning. | Refusing to start. A deployment whose caches never filled would fail at its upgrade. |
 | How much of the heap do the budgets get? | Half of what exceeds 256 MiB | Two thirds, the inverse of the rule without a limit. A leader's rows, log and grants could then take 83% of its heap. |
 
-The 70% and the 96 MiB are estimates of what the JVM needs outside its heap.
+The 70% and the 96 MiB are estimates of what the JVM needs outside its heap. One run of `collector-pauses.yaml` at 2,400 requests/s used the heap and budgets of a 512 MiB container. Its seven processes peaked at 282 to 398 MiB
+resident. No process has run under a real limit, so the detection of one is tested only with given values.
