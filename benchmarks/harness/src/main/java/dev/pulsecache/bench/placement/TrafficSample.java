@@ -62,7 +62,10 @@ final class TrafficSample extends SequentialExecutor {
   private final WorkloadSchema schema;
   private final Map<RingKey, ZoneRings> rings = new HashMap<>();
   private final Map<String, Integer> instanceCounts = new HashMap<>();
-  private final GatewaySelector selector;
+
+  /** Each request takes one of these. With several zones, each lacks one of them. */
+  private final List<GatewaySelector> selectors;
+
   private final Zones zones;
   private final WeightedChoice<StreamSpec> streams;
   private final int replicaCount;
@@ -103,14 +106,30 @@ final class TrafficSample extends SequentialExecutor {
     workload
         .services()
         .forEach(service -> instanceCounts.put(service.name(), service.instanceCount()));
-    // The port of a gateway's address is its index plus 1.
-    selector = new GatewaySelector(balancing, () -> 0);
+    // Hosts must be even when a zone is lost, since that is when they are fullest.
+    int gatewayCount = workload.getEntryService().instanceCount();
+    selectors =
+        zones.getCount() < 2
+            ? List.of(createSelector(balancing, gatewayCount, null))
+            : zones.names().stream()
+                .map(zone -> createSelector(balancing, gatewayCount, zone))
+                .toList();
+  }
+
+  /** The port of a gateway's address is its index plus 1. */
+  private GatewaySelector createSelector(
+      Balancing balancing, int gatewayCount, @Nullable String lostZone) {
+    var selector = new GatewaySelector(balancing, () -> 0);
     selector.setGateways(
-        IntStream.range(0, workload.getEntryService().instanceCount())
+        IntStream.range(0, gatewayCount)
             .mapToObj(
                 index ->
-                    new GatewayStatus(Address.ofLoopback(index + 1), zones.selectZone(index), true))
+                    new GatewayStatus(
+                        Address.ofLoopback(index + 1),
+                        zones.selectZone(index),
+                        lostZone == null || !lostZone.equals(zones.selectZone(index))))
             .toList());
+    return selector;
   }
 
   long getArrivalCount() {
@@ -176,6 +195,7 @@ final class TrafficSample extends SequentialExecutor {
     if (!isHomeZoneBalancer) {
       return (int) (sequence % requireNonNull(instanceCounts.get(endpoint.service())));
     }
+    GatewaySelector selector = selectors.get(random.nextInt(selectors.size()));
     Address gateway = selector.acquireGateway(new Invocation(endpoint, arguments), null, random);
     selector.releaseGateway(gateway);
     return gateway.port() - 1;
