@@ -69,7 +69,7 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
   }
 
   public NodeOptions createNodeOptions() {
-    return NodeOptions.DEFAULT.withChannelFactory(channelFactory);
+    return NodeOptions.DEFAULT.withChannelFactory(channelFactory).withCompilerMonitor();
   }
 
   /** Starts the admin server, which is closed with this host. */

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime;
 
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.runtime.admission.CompilerMonitor;
 import dev.pulsecache.runtime.discovery.Discovery;
 import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.transport.ChannelFactory;
@@ -9,6 +10,7 @@ import dev.pulsecache.transport.Transport;
 import dev.pulsecache.transport.TransportFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param channelFactory opens the sockets that are not links
  * @param handlerCarrier runs every slice of every handler's virtual thread; if null, slices run on
  *     the event loop and on worker threads
+ * @param isCompilerBusy whether the JVM that warms up with this node is compiling much
  */
 public record NodeOptions(
     Clock clock,
@@ -28,7 +31,8 @@ public record NodeOptions(
     ChannelFactory channelFactory,
     TransportFactory transportFactory,
     @Nullable Executor handlerCarrier,
-    MemberProvider memberProvider) {
+    MemberProvider memberProvider,
+    BooleanSupplier isCompilerBusy) {
   /** The system's clock and discovery, and plaintext on loopback. */
   public static final NodeOptions DEFAULT =
       new NodeOptions(
@@ -37,16 +41,24 @@ public record NodeOptions(
           ChannelFactory.LOOPBACK,
           ChannelFactory.LOOPBACK,
           null,
-          Discovery.SYSTEM);
+          Discovery.SYSTEM,
+          () -> false);
 
   public NodeOptions withClock(Clock newClock) {
     return new NodeOptions(
-        newClock, random, channelFactory, transportFactory, handlerCarrier, memberProvider);
+        newClock,
+        random,
+        channelFactory,
+        transportFactory,
+        handlerCarrier,
+        memberProvider,
+        isCompilerBusy);
   }
 
   /** Also makes {@code factory} the transport factory. */
   public NodeOptions withChannelFactory(ChannelFactory factory) {
-    return new NodeOptions(clock, random, factory, factory, handlerCarrier, memberProvider);
+    return new NodeOptions(
+        clock, random, factory, factory, handlerCarrier, memberProvider, isCompilerBusy);
   }
 
   /** Applies {@code decorator} to each transport of the current transport factory. */
@@ -55,11 +67,24 @@ public record NodeOptions(
         (loop, clusterName, instanceId, settings) ->
             decorator.apply(
                 transportFactory.createTransport(loop, clusterName, instanceId, settings));
-    return new NodeOptions(clock, random, channelFactory, factory, handlerCarrier, memberProvider);
+    return new NodeOptions(
+        clock, random, channelFactory, factory, handlerCarrier, memberProvider, isCompilerBusy);
+  }
+
+  /** For the only node of its JVM. */
+  public NodeOptions withCompilerMonitor() {
+    return new NodeOptions(
+        clock,
+        random,
+        channelFactory,
+        transportFactory,
+        handlerCarrier,
+        memberProvider,
+        new CompilerMonitor()::checkBusy);
   }
 
   public NodeOptions withMemberProvider(MemberProvider provider) {
     return new NodeOptions(
-        clock, random, channelFactory, transportFactory, handlerCarrier, provider);
+        clock, random, channelFactory, transportFactory, handlerCarrier, provider, isCompilerBusy);
   }
 }

@@ -125,6 +125,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         new HandlerServices(
             loop, scheduler, caller, membership, scope -> getStore().createStore(scope));
     this.dispatcher = new Dispatcher(services, manager, clock, config);
+    dispatcher.getAdmissionController().setCompilerCheck(options.isCompilerBusy());
     caller.getAuditor().setSampleRate(config.auditSampleRate());
     this.readiness = new Readiness(this, membership, instance);
     this.inboundLinks = new InboundLinks(manager, dispatcher, services, readiness::answerQuery);

@@ -96,7 +96,8 @@ public final class InMemoryProcess implements Clock, TransportFactory {
         ChannelFactory.LOOPBACK,
         this,
         this::executeSlice,
-        new Discovery(name -> List.of(InetAddress.ofLiteral(name))));
+        new Discovery(name -> List.of(InetAddress.ofLiteral(name))),
+        () -> false);
   }
 
   private void executeSlice(Runnable slice) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Admits the requests of local clients, before any work is spent on them. Event loop only, unless a
@@ -41,6 +42,7 @@ public final class AdmissionController {
   private record QueueKey(String endpointName, Criticality criticality) {}
 
   final Clock clock;
+  boolean isCompilerBusy;
 
   private final Map<QueueKey, EndpointQueue> queues = new ConcurrentHashMap<>();
 
@@ -49,6 +51,7 @@ public final class AdmissionController {
 
   long lastShardOutageNs = Long.MIN_VALUE;
 
+  private BooleanSupplier compilerCheck = () -> false;
   private long lastTickNs;
   private long peakResultCount;
   private int instanceCount = 1;
@@ -61,6 +64,10 @@ public final class AdmissionController {
   /** Sets the number of instances that admit requests to this service. */
   public void setInstanceCount(int instanceCount) {
     this.instanceCount = instanceCount;
+  }
+
+  public void setCompilerCheck(BooleanSupplier check) {
+    compilerCheck = check;
   }
 
   /** Returns the sum of the endpoints' limits. */
@@ -111,6 +118,7 @@ public final class AdmissionController {
 
   public void tick(long nowNs) {
     permits.removeIf(permit -> permit.checkSlotReleased(nowNs));
+    isCompilerBusy = compilerCheck.getAsBoolean();
     double maxUsedShare = 0;
     for (EndpointQueue queue : queues.values()) {
       if (queue.limit.isCongested()) {

@@ -26,6 +26,9 @@ public final class EndpointQueue {
   /** However low the limit is, a request is admitted this long after the previous one. */
   private static final double MAX_IDLE_NS = 1e9;
 
+  /** Raises the minimum of new JVMs, from which a low limit would only take their batching. */
+  private static final int WARM_UP_LIMIT_FACTOR = 64;
+
   private record WaitingRequest(Request request, long arrivalNs, long timeoutNs) {}
 
   final ConcurrencyLimit limit = new ConcurrencyLimit();
@@ -36,7 +39,7 @@ public final class EndpointQueue {
 
   private final AdmissionController controller;
   private final LatencyTarget target = new LatencyTarget();
-  private final QueuePolicy policy = new QueuePolicy();
+  private final QueuePolicy policy;
   private final HandlerQueueDetector handlerQueue = new HandlerQueueDetector();
   private final Deque<WaitingRequest> requests = new ArrayDeque<>();
 
@@ -60,6 +63,7 @@ public final class EndpointQueue {
   EndpointQueue(AdmissionController controller, double weight) {
     this.controller = controller;
     this.clock = controller.clock;
+    this.policy = new QueuePolicy(clock.getMonotonicNs());
     this.weight = weight;
   }
 
@@ -110,6 +114,7 @@ public final class EndpointQueue {
     } else if (status == Status.OUTCOME_UNKNOWN
         && !isReported
         && handlerQueue.recordTimeout(latencyNs, nowNs)) {
+      policy.endWarmUp();
       limit.dropToMinimum();
     }
   }
@@ -177,7 +182,9 @@ public final class EndpointQueue {
 
   void tick(double minLimit, double reservedLimit, long elapsedNs, long nowNs) {
     int demandCount = slotCount + requests.size();
-    limit.tick(minLimit, reservedLimit, demandCount, elapsedNs);
+    boolean isWarmingUp = policy.checkWarmingUp(controller.isCompilerBusy, nowNs);
+    double warmUpLimit = isWarmingUp ? WARM_UP_LIMIT_FACTOR * minLimit : 0;
+    limit.tick(minLimit, Math.max(reservedLimit, warmUpLimit), demandCount, elapsedNs);
     boolean isCongested = limit.isCongested();
     target.tick(isCongested, limit.isAtMinimum() && runningCount <= Math.ceil(minLimit));
     handlerQueue.tick(isCongested, target.isUnreachable(), nowNs);

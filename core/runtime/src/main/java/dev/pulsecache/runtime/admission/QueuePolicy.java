@@ -28,12 +28,33 @@ final class QueuePolicy {
   /** For this long after a fault, a growing queue is no surge, and nothing is shed. */
   private static final long RECOVERY_PERIOD_NS = 5_000_000_000L;
 
+  /** After this time, busy compilers no longer mean a new JVM. */
+  private static final long WARM_UP_NS = 60_000_000_000L;
+
+  private static final int MAX_WARM_UP_QUEUE_COUNT = 2048;
+
+  private long warmUpEndNs;
+  private boolean isWarmingUp;
   private int peakDemandCount;
   private long surgeEndNs = Long.MIN_VALUE;
   private long recoveryEndNs = Long.MIN_VALUE;
   private long sheddingEndNs = Long.MIN_VALUE;
   private boolean isShedding;
   private boolean isNewestFirst;
+
+  QueuePolicy(long nowNs) {
+    warmUpEndNs = nowNs + WARM_UP_NS;
+  }
+
+  /** During the warm-up, only a large queue is overload. */
+  boolean checkWarmingUp(boolean isCompilerBusy, long nowNs) {
+    isWarmingUp = isCompilerBusy && nowNs < warmUpEndNs;
+    return isWarmingUp;
+  }
+
+  void endWarmUp() {
+    warmUpEndNs = Long.MIN_VALUE;
+  }
 
   boolean isShedding() {
     return isShedding;
@@ -82,6 +103,14 @@ final class QueuePolicy {
             && demandCount > peakDemandCount - peakDemandCount / 4;
     if (hasGrown || isAtConnectionLimit) {
       surgeEndNs = nowNs + SURGE_PERIOD_NS;
+    }
+    if (isCongested && clusterWaitingCount > MAX_WARM_UP_QUEUE_COUNT) {
+      endWarmUp();
+    }
+    if (isWarmingUp) {
+      isShedding = false;
+      isNewestFirst = false;
+      return;
     }
     if (isCongested && (hasRefused || (nowNs < surgeEndNs && longestWaitNs > MAX_BURST_NS))) {
       sheddingEndNs = nowNs + SHEDDING_PERIOD_NS;

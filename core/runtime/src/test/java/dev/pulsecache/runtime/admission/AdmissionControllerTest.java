@@ -385,6 +385,27 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void shedsOnlyALargeQueueWhileTheCompilersAreBusy() {
+    admission.setCompilerCheck(() -> true);
+    var server = new QueueingServer(MILLISECOND_NS, 1);
+    downstream = _ -> server.addRequest();
+    // The demand grows by 250 requests a second.
+    Runnable client =
+        () -> {
+          offerRequest(first);
+          if (clock.nowNs % (4 * MILLISECOND_NS) == 0) {
+            offerRequest(first);
+          }
+        };
+    runEachMillisecond(8000, client);
+    assertThat(refusalCounts).isEmpty();
+
+    runEachMillisecond(10_000, client);
+
+    assertThat(admission.getWaitingCount()).isLessThan(300);
+  }
+
+  @Test
   void stopsRefusingOnceALowLimitHasNotLoweredTheLatency() {
     offerLoad(1000);
     downstream = _ -> new Behavior(150, CongestionSource.QUEUE);
