@@ -36,7 +36,7 @@ No request failed from 2 s after one. The p99 covers the whole step of 15 s, its
 At 4 times, the median second's p99 is 77 ms; the first second has 379 ms, because the limit doubles until the first reports arrive.
 
 **Through HAProxy, 2 and 4 times missed the targets:** 2.5% and 52% of the writes failed. The gateways did shed, and ran about 8,000 handlers a second throughout, but most of the latency was the generator's send delay (p99 1.2 and 3.1 s).
-HAProxy had one thread and `maxconn 4200`, and shared the generator's two cores. About 4,096 requests timed out together twice, which suggests that the generator opened more connections than HAProxy accepted.
+HAProxy had one thread and `maxconn 4200`, and shared the generator's two cores. By mistake, each generator thread could open 4,096 connections, and about that many requests timed out together twice.
 The setup is the probable limit, but that is not shown. Repeat it with the proxy on cores of its own.
 
 **The cold start misses its 15 s.** The cores are 88 to 99% busy while it refuses, so admission cannot fix it. The compilers of more than two JVMs per core are the probable cause.
