@@ -93,7 +93,26 @@ The full run took 75 minutes of CPU time and 28 GiB. To fit, its budgets were 40
 Hundreds of links stayed late, and admission refused a quarter of all requests. A tenth has 8 surviving chains and the full size 80, so the fullest is further above the mean; the full size also has ten times the catalog writes.
 The mean host is 51% busy before the loss, which leaves little room for a spread at 1.5 times the load.
 
+### Placing for the loss
+
+The estimate gave a tenant's second zone a tenth of its load, which is true only until the home zone fails. Each sampled request now finds one random zone lost. These two runs are at full size on `27827fff`, which has later changes to admission and leaders, and end 12 s after the crash.
+
+| Placement for | Busiest host before the fault | Failed requests in 12 s | Errors from 10 s | Read p99 from 10 s, ms | Lost checkout-seconds |
+|---|--:|--:|--:|--:|--:|
+| Three zones | 83% | 2,263,000 | 21% | 2,310 | 2.04 |
+| **The loss of any zone** | 87% | 290,000 | 0.77% | 334 | 1.95 |
+
+Before the fault both made 3.05 calls, and reads took about 40 / 206 ms. **Wrong guess:** I had calculated that this would narrow the hosts' spread only from 26% to 22%, and nearly left it unbuilt. The outcome probably depends on whether a few hosts saturate, so one seed
+may overstate the gain. The return was not run with this placement, and no real machine has used it.
+
 ## What remains
+
+These are the next steps, the most promising first.
+
+1. Repeat the last two runs with other seeds, and with the return.
+2. Keep store replicas off the hosts of the busiest chains, and let the placement know a host's speed. Three of the four busiest hosts of the last run were the slow ones, and all four held a replica.
+3. Move part of a saturated instance's keys without making them cold, since a whole shop is the unit of routing.
+4. Divide a service's keys more evenly among few tenants. The load of the instances that are routed by shop varies by a third of its mean.
 
 **The network of the model does not allow a read p99 of 100 ms.** With the full catalog writes and hosts ten times as fast, which are at most 7% busy, reads still took 20 / 113 ms. A call between hosts takes about 8 ms there, and a cold search page is ten calls deep.
 
