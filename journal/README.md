@@ -40,6 +40,9 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Live audit and shadow mode](audit-and-shadow-mode.md)
 - [Short leases](short-leases.md)
 - [Proving that a holder has exited](exit-witness.md)
+- [Waiting for a shard without a leader](shard-outage-wait.md)
+- [A failover without suspensions](failover-without-suspension.md)
+- [What a new leader does per key](bulk-reclaim.md)
 
 ## Routing and overload
 
@@ -55,6 +58,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Reproducing the collapse in the simulation](collapse-simulation.md)
 - [Measuring the loss of a zone](zones.md)
 - [Criticality, and overload that costs only the excess](criticality.md)
+- [One limiter, relative to each endpoint's own latency](one-limiter.md)
 
 ## Zones and health
 
@@ -65,6 +69,9 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Taking back a cold process](harmless-return.md)
 - [Moving a zone's leaders](zone-failover.md)
 - [A paused zone, measured before and after the zone changes](zone-faults-measured.md)
+- [Why the healthy zones stalled](zone-fault-timelines.md)
+- [What limits the holiday peak](holiday-capacity.md)
+- [A tenth of the holiday peak on 45 machines](holiday-tenth.md)
 
 ## Store and replication
 
@@ -105,6 +112,8 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Placing processes on hosts](placement.md)
 - [Goodput with the default codec](default-codec-goodput.md)
 - [Encoding and decoding plain types without Jackson](compiled-json.md)
+- [A faster default codec from libraries](codec-libraries.md)
+- [Goodput with library codecs](library-codec-goodput.md)
 
 ## PostgreSQL, Spring, gRPC and the sidecar
 
@@ -113,6 +122,10 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Deriving the dependencies of SQL](sql-derivation.md)
 - [Inputs that the SQL derivation missed](sql-tracking-gaps.md)
 - [The cost of a tracked miss and write](sql-tracking-cost.md)
+- [The floor of a tracked write and miss, and four redesigns](postgres-write-floor.md)
+- [One poller for each database](postgres-shared-poll.md)
+- [Composite keys in PostgreSQL](postgres-composite-keys.md)
+- [The storefront on PostgreSQL](postgres-storefront.md)
 - [Where the Spring starter caches](spring.md)
 - [How the Spring starter finds a method's inputs](spring-inputs.md)
 - [What the Spring starter costs](spring-cost.md)
@@ -131,6 +144,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Dashboard figures that are true](dashboard-figures.md)
 - [Ordinary container and proxy situations](containers.md)
 - [Kubernetes: start-up, DNS, the image and the chart](kubernetes.md)
+- [One memory plan per process](memory-plan.md)
 
 ## Verification and benchmarks
 
