@@ -10,7 +10,9 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.lang.reflect.Field;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +62,7 @@ final class ScriptedCatalog extends CatalogGrpc.CatalogImplBase {
       case "throw" -> throw new AssertionError("an intended failure");
       case "empty" -> observer.onCompleted();
       case "wait" -> waitingCalls.add(Context.current());
+      case "partial" -> sendPartialProductWhenCancelled(observer);
       case "thread" -> Thread.startVirtualThread(() -> sendProduct(observer, TEMPLATE));
       default -> {
         try {
@@ -106,6 +109,35 @@ final class ScriptedCatalog extends CatalogGrpc.CatalogImplBase {
       case "deadline" -> Product.newBuilder().setId("" + Context.current().getDeadline()).build();
       default -> throw Status.INVALID_ARGUMENT.asRuntimeException();
     };
+  }
+
+  /**
+   * Responds after {@code isCancelled()} has become true, and before the call's own listener runs.
+   * A method that polls does that by chance. A listener of the cancellable ancestor runs first.
+   */
+  private static void sendPartialProductWhenCancelled(StreamObserver<Product> observer) {
+    var cancellation = new CompletableFuture<Boolean>();
+    var response = new CompletableFuture<Boolean>();
+    getCancellableAncestor()
+        .addListener(
+            _ -> {
+              cancellation.complete(true);
+              var _ = response.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+            },
+            Runnable::run);
+    var _ = cancellation.join();
+    sendProduct(observer, Product.newBuilder().setId("partial").build());
+    response.complete(true);
+  }
+
+  private static Context getCancellableAncestor() {
+    try {
+      Field field = Context.class.getDeclaredField("cancellableAncestor");
+      field.setAccessible(true);
+      return (Context) field.get(Context.current());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Context has no field cancellableAncestor", e);
+    }
   }
 
   private static Product readAllFieldTypes(String id) {

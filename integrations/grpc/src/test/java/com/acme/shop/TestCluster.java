@@ -71,9 +71,13 @@ final class TestCluster implements AutoCloseable {
 
   /** {@code frontCallee} is the service that the stubs of "front" call. */
   TestCluster(Path directory, String frontCallee) throws Exception {
+    this(directory, frontCallee, "60s");
+  }
+
+  TestCluster(Path directory, String frontCallee, String requestTimeout) throws Exception {
     var store = addResource(new StoreCluster(directory, 1, Map.of(), Map.of(), _ -> {}));
     clusterFile = directory.resolve("cluster.yaml");
-    ClusterFile file = createClusterFile(store.getConfig().getProcesses());
+    ClusterFile file = createClusterFile(store.getConfig().getProcesses(), requestTimeout);
     file.write(clusterFile);
     ClusterConfig config = file.getConfig();
     Channel plainChannel = connect(plainAddress);
@@ -97,7 +101,8 @@ final class TestCluster implements AutoCloseable {
     startServer(createServerBuilder(frontPulse, frontAddress), front);
   }
 
-  private ClusterFile createClusterFile(List<ProcessConfig> replicas) throws IOException {
+  private ClusterFile createClusterFile(List<ProcessConfig> replicas, String requestTimeout)
+      throws IOException {
     List<ProcessConfig> processes = new ArrayList<>(replicas);
     for (String name : List.of("front", "catalog", "proxied")) {
       Address entry = name.equals("proxied") ? sidecarAddress : null;
@@ -106,7 +111,7 @@ final class TestCluster implements AutoCloseable {
     }
     return ClusterFile.parse(
             """
-            request_timeout: 60s
+            request_timeout: %7$s
             lease: {duration: 4s} # A stall of the test machine must not suspend results.
             audit_sample_rate: 0
             services:
@@ -124,7 +129,8 @@ final class TestCluster implements AutoCloseable {
                     applicationAddress,
                     applicationAddress.port(),
                     versionAddress.port(),
-                    proxyAddress.port()))
+                    proxyAddress.port(),
+                    requestTimeout))
         .withProcesses(processes);
   }
 
