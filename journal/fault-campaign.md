@@ -27,3 +27,9 @@ The first goodput search stopped at 2.2 of 6 cores, because write p99 was 23 to 
 the disk, but its `fdatasync` p99 was 4.5 ms. The second was the hypervisor, which took 7% of that machine's CPU time. A
 defect that fits the symptom turned up elsewhere: a log entry that was proposed during a leadership check waited for the
 next Raft heartbeat.
+
+## With one limiter and lapsing leases
+
+One run of `pullwick-peak.yaml` and `pullwick-faults.yaml` at `410ef6dd`, with the default codec, on 19 server cores of a machine that ran other tests. All 1,456,542 replies were checked, with no violation, and
+13 of the 16 objectives were met. The misses were latencies after a fault: a read p99 of 96 ms after an instance's crash (limit 50), and read and write p99s of 226 and 188 ms after a leader's crash (limits 50 and 100).
+The drop of all caches failed 13% of the reads for 14 s, where the previous run had failed 39% for 22 s. The longest write took 2,851 ms.

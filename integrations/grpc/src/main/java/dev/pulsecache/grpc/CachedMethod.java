@@ -9,6 +9,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import java.nio.ByteBuffer;
@@ -87,6 +88,7 @@ final class CachedMethod {
       callContext.run(() -> run.runChecked(() -> response.complete(call.invokeMethod())));
       if (callContext.isCancelled()) { // The method may have seen that, also at its deadline.
         context.markUnsaved(UnsavedReason.ERROR);
+        return UnaryResponse.ofFailure(Contexts.statusFromCancelled(callContext));
       }
     } finally {
       run.finish();
