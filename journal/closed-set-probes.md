@@ -33,6 +33,6 @@ without which a pool with a schema per tenant had no hits. With it, 903 of 2,734
 
 **Not closed by narrowing a list.** A shared client's own text, such as a thread pool's statistics, is reached through `Object.toString`, so only
 refusing every shared executor would close it. The currency sign is a character of a pattern, so every `DecimalFormat` and `MessageFormat` would
-have to go. [Cacheable code](../docs/cacheable-code.md) lists both.
+have to go. [Cacheable code](../docs/guides/cacheable-code.md) lists both.
 
 **Not covered.** Races inside a run, new probes of `cacheAtCallers`, MyBatis, WebClient, Lombok, Jackson 2 and Kotlin under Spring.

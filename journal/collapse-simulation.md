@@ -4,7 +4,7 @@
 
 On 400 machines, commit `e747cd8` failed 97% of its requests 8 s after one shard stalled, and never recovered. On 45 machines a slow leader
 failed 1.5 million requests over 40 s. The [scale simulation](scale-simulation.md) had no queues, and predicted 28 failures for such faults.
-[The manual](../docs/scale-simulation.md) describes the present model.
+[The manual](../docs/internals/scale-simulation.md) describes the present model.
 
 ## What was tried
 

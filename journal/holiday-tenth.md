@@ -15,7 +15,7 @@ The plan is one run of seven minutes on 45 servers, five generators and a coordi
 
 ## First run
 
-Commit `6bb4b4c9`, one run, 40 core-hours. The command is that of [Availability zones](../docs/zones.md), with `--generators 5` and an overlay in place of the zone's loss. The overlay
+Commit `6bb4b4c9`, one run, 40 core-hours. The command is that of [Availability zones](../docs/operations/zones.md), with `--generators 5` and an overlay in place of the zone's loss. The overlay
 ramps to 36,000 requests/s (60%) by second 130, pauses zone 2 at second 170 and kills zone 1 at second 225, each for 25 s. It then ramps to 60,000 by second 335, and pauses zone 0 at second 385.
 The feed follows the same ramp. All 8,774,054 replies were checked, with no violation, and all 8 million rows were present at the end. **None of the 21 objectives was met.**
 

@@ -14,7 +14,7 @@ Measuring it on quiet cores showed what was *not* wrong: in a steady overload it
 ## Design
 
 Each endpoint has one `ConcurrencyLimit`, which seeks a `LatencyTarget`. One rule connects the limits, and gives both criticality and fairness: an endpoint may have half
-the slots of the heaviest congested one, times 16 per level. `QueuePolicy` sheds only after waiting has failed. [Overload](../docs/overload.md) has the rules.
+the slots of the heaviest congested one, times 16 per level. `QueuePolicy` sheds only after waiting has failed. [Overload](../docs/operations/overload.md) has the rules.
 
 Deleted were the limiters per criticality, the isolation of endpoints, `BacklogLimit`, `SlowHostVote`, `OverloadDetector`, the threshold by link latency, and the host ids in notices.
 About 1,150 lines and 61 constants remain, of which 23 belong to the three monitors. That is fewer, but not few.

@@ -42,4 +42,4 @@ The CPU time of the first two rows includes that of refusing requests. The large
 31% of its samples were in the integration or beneath it: 15 points in the driver, and 4.5 in obtaining grants.
 
 The last row has about a fifth of the baseline's CPU time per request, and 3.7 times its rate on about half of the cores. That does not establish the target, because the baseline was overloaded and
-no run was repeated. Three alternating searches with all 45 services, on a quiet machine, remain to be done; [benchmarking.md](../docs/benchmarking.md#postgresql) has the commands.
+no run was repeated. Three alternating searches with all 45 services, on a quiet machine, remain to be done; [benchmarking.md](../docs/reference/benchmarking.md#postgresql) has the commands.

@@ -65,7 +65,7 @@ replies, all checked, no violation.
 These stood in `docs/performance.md` until results survived failures.
 
 
-`pullwick-peak.yaml` through [`pulse multihost`](../docs/multihost.md), one run per size, on shared AMD EPYC virtual machines whose speeds
+`pullwick-peak.yaml` through [`pulse multihost`](../docs/reference/multihost.md), one run per size, on shared AMD EPYC virtual machines whose speeds
 differ by up to a factor of 2. Traffic passes through user-space tunnels on the machines' own cores: an idle round trip takes 2 to
 3 ms, and 23,000 packets/s each way cost a machine about 1.5 cores. Generators had their own machines. **No run had a violation,
 and none met the latency targets** of read p99 100 ms and write p99 250 ms together. **400,000 requests/s was not reached.**

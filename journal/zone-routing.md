@@ -62,7 +62,7 @@ No row meets the objectives for the return. The restarted processes saturated th
 
 ## Full size
 
-The command of [Availability zones](../docs/zones.md#rehearsing-the-holiday-peak) ran once, without a fault or the checker, on `710fb668` with the new placement and the second zone's 10%. It had 3,000 processes (five replicas per shard) on 450 hosts, the 1.1 s lease and a key share of 0.02.
+The command of [Availability zones](../docs/operations/zones.md#rehearsing-the-holiday-peak) ran once, without a fault or the checker, on `710fb668` with the new placement and the second zone's 10%. It had 3,000 processes (five replicas per shard) on 450 hosts, the 1.1 s lease and a key share of 0.02.
 At that share a row below is about one simulated second, so the run shows the start of an overload and not its outcome. Merged keys also exaggerate hot rows.
 
 | Second of the schedule | Requests/s | Calls | Read p50 / p99, ms | Busiest host | Refused |

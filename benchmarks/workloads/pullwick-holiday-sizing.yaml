@@ -1,5 +1,5 @@
 # Overlay: pulse bench pullwick-peak.yaml pullwick-holiday.yaml pullwick-holiday-sizing.yaml --zones 3
-# It changes no request, handler or row. docs/zones.md explains the rules, and journal/holiday-capacity.md has each one's gain.
+# It changes no request, handler or row. docs/operations/zones.md explains the rules, and journal/holiday-capacity.md has each one's gain.
 name: pullwick-holiday-sizing
 description: >
   The holiday peak's 2,500 instances, divided among the services by their load with caching, and with budgets for hosts of 16 GiB.

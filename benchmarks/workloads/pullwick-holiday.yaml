@@ -1,5 +1,5 @@
 # Overlay: pulse bench pullwick-peak.yaml pullwick-holiday.yaml --zones 3
-# docs/zones.md has the commands. Add zones/holiday-zone-loss.yaml for the loss of a zone.
+# docs/operations/zones.md has the commands. Add zones/holiday-zone-loss.yaml for the loss of a zone.
 name: pullwick-holiday
 description: >
   The storefront's holiday peak: 600,000 requests/s over 80 million price and stock rows, with a feed of 45,000 rows/s of which a tenth change.

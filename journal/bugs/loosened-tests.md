@@ -12,5 +12,5 @@
 - **The promise check's client** no longer reuses a connection after 74 idle seconds, since the gateway closes it at 75. A model reviewer found that as strict as HTTP/1.1 allows.
 - **The default lease** has 1,500 and 400 seeds in the build again.
 - **The promise check** passed when a request got no response during a fault. It now reports `no_response`, unless the request's own gateway was killed.
-- **The seven recovery simulations** ran at full size with unchecked replies. Two were repeated with the check at c001f37, with `--key-share 0.04`: `cold-caches` (38,465,644 replies) and `lost-majority` (15,001,803 of 15,001,902) had no violation and met their objectives. The check of `surge` was stopped after 55 minutes in all, and there was no time for the other four. At the small size of `docs/scale-simulation.md`, all 4.5 million replies were checked at ef387e9, with no violation.
+- **The seven recovery simulations** ran at full size with unchecked replies. Two were repeated with the check at c001f37, with `--key-share 0.04`: `cold-caches` (38,465,644 replies) and `lost-majority` (15,001,803 of 15,001,902) had no violation and met their objectives. The check of `surge` was stopped after 55 minutes in all, and there was no time for the other four. At the small size of `docs/internals/scale-simulation.md`, all 4.5 million replies were checked at ef387e9, with no violation.
 - **`BackupTest.freesMemoryBeforeItAddsRows`** had added the restore marker's bytes to its bound, also for samples without a marker. The bound is the initial size again, and each sample omits only the marker that is stored at that moment. The marker must precede the first deletion, and the row limit exempts it. The test fails without the restore's shrinking pass.

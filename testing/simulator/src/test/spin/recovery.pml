@@ -1,6 +1,6 @@
 /*
  * The start of a store replica, and a shard's growth from three replicas to five; see
- * docs/replication.md.
+ * docs/operations/replication.md.
  *
  * Raft is reduced to what its safety rests on: two conflicting proposals each need a majority, and
  * no replica supports both. They stand for an entry and the election of a candidate that lacks it,

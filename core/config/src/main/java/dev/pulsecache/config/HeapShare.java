@@ -3,7 +3,7 @@ package dev.pulsecache.config;
 /**
  * The limits on a process's memory besides the cache's budgets, each as a share of its maximum
  * heap. The shares add up to more than 1, because each bounds another kind of overload. {@link
- * MemoryPlan} sizes the heap, and docs/security.md lists what happens at each limit.
+ * MemoryPlan} sizes the heap, and docs/operations/security.md lists what happens at each limit.
  */
 public enum HeapShare {
   // Every service instance.

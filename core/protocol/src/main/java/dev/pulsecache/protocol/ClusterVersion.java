@@ -10,7 +10,7 @@ import java.util.function.ToIntFunction;
  * <p>A process's version only rises. Every connection announces it before any data of that version,
  * the receiver adopts it, and a replica syncs it to its disk first. A process has no connection to
  * one that lacks support for its version. So data of a version reaches only processes and data
- * directories that have that version. See docs/upgrades.md.
+ * directories that have that version. See docs/operations/upgrades.md.
  */
 public enum ClusterVersion {
   /** The formats of commit 2d9a8184. */

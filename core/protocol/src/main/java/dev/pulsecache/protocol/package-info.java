@@ -1,6 +1,7 @@
 /**
  * The cache coherence protocol as deterministic state machines, without threads, sockets or system
- * clocks. Rule numbers such as R1 refer to {@code docs/protocol.md}. Internal to Pulse Cache.
+ * clocks. Rule numbers such as R1 refer to {@code docs/internals/protocol.md}. Internal to Pulse
+ * Cache.
  *
  * <p>The entry points are {@link dev.pulsecache.protocol.CacheManager} in a service instance,
  * {@link dev.pulsecache.protocol.OriginManager} at a store leader and {@link

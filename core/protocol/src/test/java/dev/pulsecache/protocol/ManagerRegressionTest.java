@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Faults that other caches have shipped, and that need a manual clock or very many records.
- * docs/verification.md lists the cases.
+ * docs/internals/verification.md lists the cases.
  */
 class ManagerRegressionTest {
   private static final List<String> ROWS = List.of("row");

@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a node take part in R24 of docs/protocol.md: it asks the witnesses of its peers, is a
- * witness for the instances on its host, and names one of them as its own. Confined to the event
- * loop, except for {@link #start} and {@link #close}.
+ * Lets a node take part in R24 of docs/internals/protocol.md: it asks the witnesses of its peers,
+ * is a witness for the instances on its host, and names one of them as its own. Confined to the
+ * event loop, except for {@link #start} and {@link #close}.
  */
 public final class ExitWitness implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ExitWitness.class);

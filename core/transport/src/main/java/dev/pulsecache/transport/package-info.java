@@ -1,6 +1,6 @@
 /**
- * Internal: the event loop, links, the frame codec and TLS. {@code docs/wire-format.md} specifies
- * the encoding.
+ * Internal: the event loop, links, the frame codec and TLS. {@code docs/internals/wire-format.md}
+ * specifies the encoding.
  */
 @NullMarked
 package dev.pulsecache.transport;

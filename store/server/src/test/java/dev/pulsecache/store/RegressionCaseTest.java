@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Faults that other caches have shipped, on a chain of seven real services above a real store.
- * Level 1 reads the store and level 7 is the gateway. docs/verification.md lists the cases.
+ * Level 1 reads the store and level 7 is the gateway. docs/internals/verification.md lists the
+ * cases.
  */
 final class RegressionCaseTest {
   private static final int TOP_LEVEL = 7;

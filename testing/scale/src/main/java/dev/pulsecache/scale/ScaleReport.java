@@ -17,7 +17,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The result of a run; docs/scale-simulation.md describes its fields.
+ * The result of a run; docs/internals/scale-simulation.md describes its fields.
  *
  * @param check null if the replies were not checked
  */

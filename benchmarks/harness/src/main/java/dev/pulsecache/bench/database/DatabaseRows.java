@@ -37,7 +37,7 @@ record DatabaseRows(List<PostgresTable> tables, String url) {
     executeSql("CHECKPOINT");
   }
 
-  /** Follows "Adopt a table" of docs/postgresql.md. */
+  /** Follows "Adopt a table" of docs/guides/postgresql.md. */
   void trackTables() throws IOException {
     var _ = useConnection(connection -> PostgresSchema.trackSchema(connection, "public"));
     executeSql("ALTER DATABASE postgres SET pulse.trust_role_changes = on");

@@ -1,2 +1,2 @@
-/** A benchmark on several hosts with several load generators. See docs/multihost.md. */
+/** A benchmark on several hosts with several load generators. See docs/reference/multihost.md. */
 package dev.pulsecache.bench.multihost;

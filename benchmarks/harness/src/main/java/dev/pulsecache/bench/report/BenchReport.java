@@ -28,7 +28,7 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The result of a run. Its JSON form is described in docs/benchmarking.md.
+ * The result of a run. Its JSON form is described in docs/reference/benchmarking.md.
  *
  * @param scored the scored period, whose figures are top-level fields in JSON
  * @param failures what failed the run besides violations

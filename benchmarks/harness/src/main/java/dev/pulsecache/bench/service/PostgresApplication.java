@@ -18,7 +18,10 @@ public final class PostgresApplication implements Application {
 
   private static final int MIN_IDLE_CONNECTION_COUNT = 2;
 
-  /** docs/postgresql.md requires it, so that stalled commits roll back before a borrower fails. */
+  /**
+   * docs/guides/postgresql.md requires it, so that stalled commits roll back before a borrower
+   * fails.
+   */
   private static final long MIN_POOL_TIMEOUT_MS = 2000;
 
   /**

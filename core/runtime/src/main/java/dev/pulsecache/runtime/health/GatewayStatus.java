@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one instance of an entry service tells another. See docs/wire-format.md.
+ * What one instance of an entry service tells another. See docs/internals/wire-format.md.
  *
  * @param isEstablished whether it has been ready for long enough to warm others
  */

@@ -1,4 +1,4 @@
-/** Internal: the files of one replica. docs/replication.md specifies their format. */
+/** Internal: the files of one replica. docs/operations/replication.md specifies their format. */
 @NullMarked
 package dev.pulsecache.replication.disk;
 
