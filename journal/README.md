@@ -59,6 +59,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Measuring the loss of a zone](zones.md)
 - [Criticality, and overload that costs only the excess](criticality.md)
 - [One limiter, relative to each endpoint's own latency](one-limiter.md)
+- [Overdue requests during a recovery](overdue-requests.md)
 
 ## Zones and health
 

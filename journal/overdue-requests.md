@@ -42,3 +42,8 @@ A third seed, run after the choice, gave 3.19 and 75,000 against 4.00 and 72,000
 2. The rule does not bound a queue. Once the overdue requests have ended, fast ones raise the limit within milliseconds, and the backlog starts at once: in a unit model, one server's wait still reached 2.3 s.
    The bound on growth was not tried together with it.
 3. During a recovery, one congested host that a minority of the requests need now holds back their whole endpoint. Routing around such a host was not tried.
+
+## Why the rule is not in the product
+
+`0eeb9c34` has the rule, and the next commit removes it. On real machines most errors came from refusing whole endpoints for a few saturated hosts, and by the third point above this rule may make that worse.
+It is also one more special case in the limiter, and no real process has run it. Try it again together with a way to refuse or reroute only the requests that need a saturated host.
