@@ -164,3 +164,4 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Checking upgrades, row stamps, sync records and deployments from outside](upgrade-and-identity-check.md)
 - [Keeping the tests strict when the detectors were replaced](test-review-closed-set.md)
 - [An independent check of short leases, witnesses and majority restarts](short-lease-and-quorum-check.md)
+- [An independent check of zones, surges and shared polls](zones-and-shared-poll-check.md)

@@ -79,7 +79,7 @@ No seed range shrank, no existing workload became lighter, and no freshness or d
 | `OverloadTest.entryServiceShedsWhileLeafIsCongestedAndThenRecovers` | A constant delay became a capacity of 50 calls a second. That is the better model, but another load. |
 | `ShortLeaseTest.readsStopWaitingForAShardThatStaysDown` | Its bound rose from 1.7 to 3.7 s with the product's wait, and is now checked from both sides. |
 | `mutants.txt` | The mutant for one pause of a holder became a coarser one, which a unit test detects. Another went with the line that it mutated. Both `SlowHolderTest` cases remain. |
-| `deploy/check-pods` | It has more faults and a checked load, but no longer requires a hit. It would pass if nothing were cached. |
+| `deploy/check-pods` | It has more faults and a checked load, but no longer requires a hit. It would pass if nothing were cached. That assertion has since been restored. |
 
 `SimulationKnownIssuesTest` changed its seed, which only selects an example of an open issue. The simulator's recovery bound and `ZoneBenchTest` became stricter.
 The rewritten `check-pods` and `PostgresServer` were only skimmed.
