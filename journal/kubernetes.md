@@ -59,6 +59,7 @@ It lowers the services' `minReadySeconds` from 35 to 3. The first attempt found 
 | Kill the API server for 10 s, and then replace all of `prices` | A | 132 s | 9,598 | 0 | 1.1 s |
 | Kill the leader and a pod of each service, and then all replicas | A | 134 s | 2,817 | 1,419 | 2.9 s |
 | The same | C | 76 s | 3,702 | 901 | 3.5 s |
+| All steps in one run, at `6cce2ec0`, with a check that every gateway has hits at the end | D | 396 s | 41,519 | 543, all while pods were killed | 3.7 s |
 
 Run A shared four cores with other work, and B and C had six cores to themselves. In each, no read was stale, every row had its last acknowledged value at the end (1,960, 729 and 1,376 rows), and each gateway's calls stayed in its zone.
 Failures are expected while a killed pod is in the balancer and while all replicas are down. The load starts when the installation is ready, and both commits of the upgrade have the same cluster version.
