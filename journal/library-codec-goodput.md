@@ -48,3 +48,29 @@ invalidated again unread. Every endpoint's p99 is within a factor of 2.5 of the 
 | A manager per loop in a gateway | Handlers are 77% of the main loop, and already move to workers when it is behind. The serial rest is about 30 µs per request on a slow machine, which allows 33,000 requests/s per gateway. With two gateways, goodput was not measured again. |
 | Less Netty on links | Its 10% are spread over queues, buffers and the pipeline, with no method above 0.4%. [Reusing buffers](core-sharing.md#what-gained-nothing) had only moved that time, so it is probably cache misses after a wake-up. |
 | Less compilation | [No compiler option](jvm-settings.md#immediate-promotion) saved more than a tenth. |
+
+## Behind two gateways
+
+`2d9a8184` and `27827fff` alternated, three runs each with none discarded, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its host had other tenants. The checkouts were `start` and `candidate`:
+
+```sh
+../candidate/benchmarks/scripts/create-baseline.sh .   # only in start
+bin/build-cli
+WARMUP_S=110 PROBE_COUNT=3 ../candidate/benchmarks/scripts/measure-speed.sh . two-gateways
+```
+
+Probes are in the format of the first table. Each had under 0.05% errors. Every reply was checked, with no violation. The last column is the time that the virtual CPUs waited for the host's.
+
+| Run | Probe 1 | Probe 2 | Probe 3 | Replies | Wait (s) |
+|---|---|---|---|--:|--:|
+| `2d9a8184`, 1 | 12,056: 10.3 / 92.2, 1,097 | 11,125: 5.8 / 28.0, 999 | **10,324: 4.3 / 24.8, 969** | 2,010,693 | 173 |
+| `27827fff`, 1 | 22,167: 5.2 / 33.8, 672 | **20,496: 2.3 / 24.4, 660** | 21,531: 2.9 / 28.8, 630 | 3,285,311 | 28 |
+| `2d9a8184`, 2 | 12,057: 8.0 / 30.7, 1,049 | 11,125: 6.3 / 29.6, 1,035 | 10,314: 5.0 / 26.1, 1,033 | 1,995,677 | 2 |
+| `27827fff`, 2 | **22,165: 2.6 / 24.7, 641** | 25,669: 5.3 / 34.0, 582 | 23,783: 4.3 / 29.7, 590 | 3,526,287 | 3 |
+| `2d9a8184`, 3 | 12,056: 9.3 / 31.6, 1,074 | 11,125: 4.7 / 26.9, 1,008 | 10,313: 5.3 / 26.0, 1,028 | 1,993,941 | 2 |
+| `27827fff`, 3 | 22,427: 2.7 / 26.1, 632 | **20,731: 1.7 / 21.0, 632** | **21,792: 2.3 / 23.3, 606** | 3,326,835 | 1 |
+
+The median goodput of `27827fff` is 21,792 requests/s (20,496 to 22,165). `2d9a8184` passed one probe, at 10,324, and its other two searches found no rate: they narrowly failed at 10,314 and 10,313.
+It therefore has no median, and the ratio of 2.1 is against its only passing probe. Three probes bound the goodput only coarsely.
+
+21,792 is 71 to 76% of the two goodputs that the first table has with the ordinary gateways, where the target is 90%. Those runs had an earlier commit and a shorter search.
