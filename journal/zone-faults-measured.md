@@ -1,4 +1,9 @@
-# A paused zone, measured before and after the zone changes
+# Zone faults on the storefront, measured before and after the zone changes
+
+Two comparisons ran the storefront in three zones on 32 cores. **No run met all its objectives**, and no checked reply was stale.
+The first paused one zone. [The second](#four-faults-in-one-run) injected four faults, and shows no gain of 410ef6dd over 17a16431.
+
+## One paused zone
 
 Three runs each of ca39dc0e (before) and b0a6d0ae (after) paused one of three zones for 30 s at 12,000 requests/s.
 The later commit loses fewer checkout-seconds (median 3.5 against 12.5), but **neither commit meets any objective during or
@@ -8,7 +13,7 @@ No run had a violation.
 Only the pause was measured. The plan was `zones/zone-faults.yaml` (pause, partition, slow zone and crash, where each fault
 follows the previous one), but its six runs need about 52 minutes, which were not available.
 
-## Method
+### Method
 
 ```sh
 bin/pulse bench benchmarks/workloads/pullwick-peak.yaml benchmarks/workloads/zones/zone-pause.yaml \
@@ -19,7 +24,7 @@ All processes and the load generator ran on one virtual machine with 32 AMD EPYC
 host had other tenants. The commits alternated, the earlier one first, with no discarded run. Both workload files are identical
 in the two commits. Zone 1 pauses from 110 s to 140 s, and the scored period is 100 s to 180 s.
 
-## Results
+### Results
 
 Each cell lists runs 1, 2 and 3.
 
@@ -51,7 +56,7 @@ Each cell lists runs 1, 2 and 3.
 | Generator's send delay p99 (ms) | 2,884, 2,621, 3,015 | 18, 25, 5 |
 | Time that the virtual CPUs waited for the host (s) | 91, 15, 31 | 92, 16, 8 |
 
-## Limits
+### Limits
 
 - 12,000 requests/s is a fixed rate, not 60% of a searched goodput. The later commit missed the read p99 objective before the
   pause in every run, and the error objective in two, so this rate is above its goodput on this machine. These runs therefore
@@ -62,3 +67,72 @@ Each cell lists runs 1, 2 and 3.
   p99 values during and after the pause do not compare the servers alone.
 - The first run of each commit waited longest for the host's CPUs, and is that commit's worst before the pause.
 - The partition, the slow zone and the crash were not measured, and the causes of the regressions were not investigated here. [A later entry](zone-fault-timelines.md) traces them.
+
+## Four faults in one run
+
+17a16431 and 410ef6dd alternated on the same kind of machine, three runs each with none discarded, at 13,200 requests/s with 162 processes.
+410ef6dd met 4, 5 and 14 of 22 objectives. 17a16431 met 8 in its third run; **its first two exceeded the comparison's time limit of 420 s and left no report**, so their replies are unchecked.
+410ef6dd failed fewer requests in each run, but lost more checkout-seconds in the crash, and its generator's send delay was far higher. Neither cause was investigated.
+
+Each checkout ran `bin/build-cli`, and then these commands. The overlay shortens `zones/zone-faults-short.yaml` and keeps its limits.
+
+```sh
+d=$(mktemp -d)
+limits='max_error_share: 0.001, read_p99_ms: 100'
+{
+  printf '%s\n' 'name: zone-faults-245' 'duration_s: 245' 'warmup_s: 120' 'faults:' \
+    '  - {at_s: 130, duration_s: 15, action: pause, target: {type: zone, index: 0}}' \
+    '  - {at_s: 160, duration_s: 15, action: delay, delay_ms: 300, jitter_ms: 100, target: {type: zone, index: 1}}' \
+    '  - {at_s: 190, duration_s: 15, action: partition, target: {type: zone, index: 2}}' \
+    '  - {at_s: 220, duration_s: 15, action: crash, target: {type: zone, index: 0}}' \
+    'objectives:' "  - {stream: storefront, window_s: [120, 129], $limits}"
+  for t in 130 160 190 220; do
+    echo "  - {stream: storefront, window_s: [$t, $((t + 20))], max_lost_checkout_seconds: 2}"
+    echo "  - {stream: storefront, window_s: [$((t + 10)), $((t + 15))], $limits}"
+    echo "  - {stream: storefront, window_s: [$((t + 15)), $((t == 220 ? 245 : t + 29))], $limits}"
+  done
+} >$d/faults.yaml
+bin/pulse bench benchmarks/workloads/pullwick-peak.yaml $d/faults.yaml \
+  --zones 3 --zone-round-trip 2ms --rate-factor 3.3 --json $d/r.json &>$d/log
+```
+
+Bold values meet their limits: 2 lost checkout-seconds, a read p99 of 100 ms and 0.1% errors. A pair is the read p99 in ms and the errors in percent.
+
+| Window (s) | 17a16431, run 3 | 410ef6dd, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| 120-129, before any fault | **39**, **0** | 436, 4.04 | 130, **0** | **26**, **0** |
+| 130-150, pause: lost checkout-seconds | **1.36** | **0.82** | 3.55 | **0.18** |
+| 140-145, outage | 125, 0.16 | 203, **0** | 999, 2.24 | **45**, **0** |
+| 145-159, return | 2,056, 6.72 | 436, 3.18 | 289, 1.96 | **88**, **0** |
+| 160-180, slow zone: lost checkout-seconds | 5.68 | 7.16 | 6.53 | **1.26** |
+| 170-175, outage | 250, 38.25 | 2,458, 22.94 | 1,769, 14.17 | 1,090, 1.16 |
+| 175-189, return | 121, 10.62 | 262, 4.15 | 311, 5.26 | 100.4, **0** |
+| 190-210, partition: lost checkout-seconds | 4.85 | 4.59 | 4.85 | **1.46** |
+| 200-205, outage | 257, 18.45 | 1,991, 32.99 | 741, 7.30 | 150, 1.22 |
+| 205-219, return | 319, 5.07 | 315, 10.51 | 124, 0.13 | **67**, **0** |
+| 220-240, crash: lost checkout-seconds | **1.11** | 3.94 | 4.04 | 3.84 |
+| 230-235, outage | **52**, **0** | 541, 1.20 | **57**, **0.02** | 537, 1.15 |
+| 235-245, restart | **81**, **0** | **64**, **0** | **42**, **0** | **46**, **0** |
+
+| Figure | 17a16431, run 3 | 410ef6dd, run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| Replies received, all checked, with no violation | 2,119,903 | 2,086,116 | 2,263,330 | 2,545,158 |
+| Refused requests, 120-245 s | 319,435 | 158,508 | 90,086 | 30,857 |
+| Timeouts | 10,514 | 6,633 | 10,943 | 6,195 |
+| Disconnected; unknown outcomes | 1,708; 302 | 1,759; 72 | 1,594; 190 | 1,384; 258 |
+| Lost checkout-seconds in the report's `cost` of the partition | 6.21 | 7.54 | 6.14 | 2.68 |
+| The same for the crash | 1.88 | 5.44 | 5.23 | 5.44 |
+| CPU per request, 120-245 s (µs) | 1,772 | 1,637 | 1,527 | 1,386 |
+| CPU per request, 120-129 s (µs) | 1,418 | 1,761 | 1,597 | 1,320 |
+| Busy server cores of 24, 120-129 s | 18.9 | 22.5 | 21.3 | 17.6 |
+| Generator's send delay p99 (ms) | 32 | 2,753 | 2,753 | 2,359 |
+| Wall time (s) | 384 | 418 | 396 | 388 |
+| Time that the virtual CPUs waited for the host (s) | 2 | 4 | 7 | 2 |
+
+In the two runs that timed out, the virtual CPUs waited 127 s and 8 s.
+
+- The rate is 60% of an assumed goodput of 22,000 requests/s, which was not searched. Before any fault, the servers used 17.6 to 22.5 cores, and two zones have 16. Two runs of 410ef6dd
+  already missed an objective then. The rate is therefore probably well above 60% of the goodput, and these runs do not show whether the objectives hold at 60%.
+- The latencies of 410ef6dd include the generator's send delay.
+- Faults start 30 s apart, so each finds the effects of the previous one. The traffic ends at 245 s, and the crashed zone's restart ended at 280 to 284 s, so its return to traffic was not measured.
+- One complete run of 17a16431, and the spread of the other commit's runs, allow no ranking.
