@@ -69,7 +69,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [When a gateway leaves its load balancer](readiness.md)
 - [Taking back a cold process](harmless-return.md)
 - [Moving a zone's leaders](zone-failover.md)
-- [A paused zone, measured before and after the zone changes](zone-faults-measured.md)
+- [Zone faults on the storefront, measured before and after the zone changes](zone-faults-measured.md)
 - [Why the healthy zones stalled](zone-fault-timelines.md)
 - [What limits the holiday peak](holiday-capacity.md)
 - [A tenth of the holiday peak on 45 machines](holiday-tenth.md)
