@@ -39,7 +39,7 @@ public final class CacheRoutes {
 
   public static final int MAX_HOT_KEY_COUNT = 20;
 
-  /** A {@link dev.pulsecache.protocol.HotKey} with its key as text. */
+  /** A {@link dev.pulsecache.protocol.origin.HotKey} with its key as text. */
   public record HotKeyReport(String key, double writeRate, double fanOut) {}
 
   /**

@@ -9,7 +9,7 @@ import dev.pulsecache.http.server.LoopPolicy;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.Authenticator;

@@ -1,7 +1,7 @@
 package dev.pulsecache.http;
 
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.function.BiConsumer;

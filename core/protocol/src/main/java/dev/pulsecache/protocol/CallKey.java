@@ -9,7 +9,7 @@ import java.util.Arrays;
  * The order is by endpoint, then by unsigned argument bytes.
  */
 public final class CallKey implements Comparable<CallKey> {
-  static final Hasher64 HASHER = Hashing.komihash5_0();
+  public static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private final String endpoint;
   private final byte[] argument;

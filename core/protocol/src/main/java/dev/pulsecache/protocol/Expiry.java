@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Expiry(long epochMs, long monotonicNs) {
   /** Keeps a result, and all that derives from it, tracked but never servable: shadow mode. */
-  public static final Expiry NEVER_SERVABLE = new Expiry(Long.MAX_VALUE, Deadlines.EXPIRED);
+  public static final Expiry NEVER_SERVABLE = new Expiry(Long.MAX_VALUE, Long.MIN_VALUE);
 
   private static final long MAX_REMAINING_MS = TimeUnit.DAYS.toMillis(3650);
 
@@ -22,7 +22,7 @@ public record Expiry(long epochMs, long monotonicNs) {
     return new Expiry(epochMs, nowNs + TimeUnit.MILLISECONDS.toNanos(remainingMs));
   }
 
-  static Expiry min(@Nullable Expiry first, Expiry second) {
+  public static Expiry min(@Nullable Expiry first, Expiry second) {
     return first == null
         ? second
         : new Expiry(
@@ -31,14 +31,14 @@ public record Expiry(long epochMs, long monotonicNs) {
   }
 
   /** Returns whether {@code first} passes no earlier than {@code second}. Null never passes. */
-  static boolean isNoEarlier(@Nullable Expiry first, @Nullable Expiry second) {
+  public static boolean isNoEarlier(@Nullable Expiry first, @Nullable Expiry second) {
     return first == null
         || (second != null
             && first.epochMs >= second.epochMs
             && first.monotonicNs >= second.monotonicNs);
   }
 
-  boolean hasPassed(Clock clock) {
+  public boolean hasPassed(Clock clock) {
     return clock.getMonotonicNs() >= monotonicNs || clock.getEpochMs() >= epochMs;
   }
 }

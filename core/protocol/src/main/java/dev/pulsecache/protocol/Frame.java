@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** A message on a link. Arrays are never modified after a frame is constructed. */
 @SuppressWarnings("ArrayRecordComponent") // Frames carry primitive arrays to avoid copies.
 public sealed interface Frame {
+  /** The greatest height of a result, and so the length of the longest cached chain of calls. */
+  int MAX_HEIGHT = 16;
+
   /**
    * Holder to grantor: a call.
    *
@@ -81,7 +84,7 @@ public sealed interface Frame {
    * @param grantId never reused on a link; both 32-bit halves are small non-negative numbers
    * @param expiry when the result expires regardless of writes, on the holder's clock
    * @param guardIds the grants of earlier {@link Guard} frames without which it is not servable
-   * @param runCount see {@link CachedResponse#getRunCount}
+   * @param runCount see {@code CachedResponse#getRunCount}
    */
   record SavedResponse(
       long requestId,
@@ -189,7 +192,7 @@ public sealed interface Frame {
    */
   record ShardOutage(int distance) implements Frame {
     /** More links than any result has beneath it. */
-    public static final int NONE = Deadlines.HEIGHT_COUNT;
+    public static final int NONE = MAX_HEIGHT + 1;
   }
 
   /** Holder to grantor: send no lease and save nothing until the next clock sample (R19). */
@@ -221,7 +224,7 @@ public sealed interface Frame {
   /**
    * Either direction: the instance that can report the sender's exit (R24).
    *
-   * @param processId names the sender's record in the {@link ExitRegistry} of its host
+   * @param processId names the sender's record in the {@code ExitRegistry} of its host
    */
   record Witness(long processId, String instanceId, String host, int port) implements Frame {}
 

@@ -51,12 +51,12 @@ public record LeaseSettings(
    * defaults, that holder counts a link as late unless three quarters of this value remain, which
    * must not happen before the link timeout. No deadline depends on it.
    */
-  long getVersion1DurationNs() {
+  public long getVersion1DurationNs() {
     return Math.clamp((leaseDurationNs - linkTimeoutNs) / 3 * 4, 1, leaseDurationNs);
   }
 
   /** R9: returns the link timeout for a grantor whose lease, and so its interval, may differ. */
-  long getLinkTimeoutNs(long grantorLeaseNs) {
+  public long getLinkTimeoutNs(long grantorLeaseNs) {
     long scaledNs = (long) ((double) linkTimeoutNs / leaseDurationNs * grantorLeaseNs);
     return grantorLeaseNs < leaseDurationNs
         ? Math.max(scaledNs, Math.min(linkTimeoutNs, forDuration(grantorLeaseNs).linkTimeoutNs))
@@ -64,7 +64,7 @@ public record LeaseSettings(
   }
 
   /** Returns the time after which a lease is renewed although no new round has arrived (R13). */
-  long getRenewalTimeoutNs() {
+  public long getRenewalTimeoutNs() {
     return leaseIntervalNs + leaseIntervalNs / 5;
   }
 
@@ -74,7 +74,7 @@ public record LeaseSettings(
   }
 
   /** Returns the time without a control frame after which a grantor stops renewing (R9). */
-  long getSilenceTimeoutNs() {
+  public long getSilenceTimeoutNs() {
     return Math.max(clockIntervalNs, leaseDurationNs) + linkTimeoutNs;
   }
 
@@ -87,13 +87,13 @@ public record LeaseSettings(
    * Returns the greatest age of a clock sample. Drift over that age costs each level at most 1% of
    * the grantor's lease.
    */
-  long getSampleIntervalNs(long grantorLeaseNs) {
+  public long getSampleIntervalNs(long grantorLeaseNs) {
     return Math.min(
         clockIntervalNs, (long) ((double) grantorLeaseNs * Math.min(1, 0.01 / maxClockDrift)));
   }
 
   /** Returns how often healthy links are examined. */
-  long getScanIntervalNs() {
+  public long getScanIntervalNs() {
     return leaseIntervalNs / 5;
   }
 }

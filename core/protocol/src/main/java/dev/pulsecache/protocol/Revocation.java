@@ -12,22 +12,22 @@ public record Revocation(FillCause cause, byte[] key) {
   public static final int MAX_KEY_BYTES = 128;
 
   public static final Revocation UNKNOWN = new Revocation(FillCause.UNKNOWN);
-  static final Revocation EVICTED = new Revocation(FillCause.EVICTED);
-  static final Revocation CLEARED = new Revocation(FillCause.CLEARED);
-  static final Revocation LINK_LOST = new Revocation(FillCause.LINK_LOST);
+  public static final Revocation EVICTED = new Revocation(FillCause.EVICTED);
+  public static final Revocation CLEARED = new Revocation(FillCause.CLEARED);
+  public static final Revocation LINK_LOST = new Revocation(FillCause.LINK_LOST);
   private static final Revocation DEPENDENCY_EVICTED = new Revocation(FillCause.DEPENDENCY_EVICTED);
 
   private Revocation(FillCause cause) {
-    this(cause, CallRecord.NO_BYTES);
+    this(cause, new byte[0]);
   }
 
-  static Revocation ofWrite(byte[] key) {
+  public static Revocation ofWrite(byte[] key) {
     return new Revocation(
         FillCause.WRITTEN, key.length > MAX_KEY_BYTES ? Arrays.copyOf(key, MAX_KEY_BYTES) : key);
   }
 
   /** Returns why the results that depend on the revoked one are revoked. */
-  Revocation toDependent() {
+  public Revocation toDependent() {
     return cause == FillCause.EVICTED ? DEPENDENCY_EVICTED : this;
   }
 

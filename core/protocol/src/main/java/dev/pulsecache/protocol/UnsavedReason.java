@@ -17,7 +17,7 @@ public enum UnsavedReason {
   /** A dependency's link is late, or its lease is behind the lease limit (R6, R9). */
   LEASE_BEHIND,
   /** The result is above {@code max_height}. */
-  TOO_HIGH,
+  MAX_HEIGHT_EXCEEDED,
   /** A memory budget is exhausted (R12). */
   OUT_OF_BUDGET,
   /** The instance is draining, or caching is switched off. */

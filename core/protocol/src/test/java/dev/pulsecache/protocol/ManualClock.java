@@ -8,7 +8,7 @@ public final class ManualClock implements Clock {
     this.nowNs = nowNs;
   }
 
-  ManualClock() {
+  public ManualClock() {
     this(-7_000_000_000L);
   }
 

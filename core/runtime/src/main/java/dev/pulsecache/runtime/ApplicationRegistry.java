@@ -21,8 +21,8 @@ import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.CheckedHandler;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.runtime.handler.Registration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** What an {@link Application} registered. Not modified after {@link #load}. */
 public final class ApplicationRegistry implements Registry {
   private final Map<String, String> settings;
-  private final Map<String, Registration<?, ?>> registrations = new LinkedHashMap<>();
+  private final Map<String, EndpointBinding<?, ?>> bindings = new LinkedHashMap<>();
   private final Map<String, UpdateFunction<?, ?, ?>> updateFunctions = new HashMap<>();
   private final Map<String, InitialValueFunction> initialValuesByTable = new LinkedHashMap<>();
   private @Nullable Authenticator authenticator;
@@ -71,7 +71,7 @@ public final class ApplicationRegistry implements Registry {
   }
 
   private void addChecks(CodePolicy policy) {
-    registrations.replaceAll((_, registration) -> addChecks(policy, registration));
+    bindings.replaceAll((_, binding) -> addChecks(policy, binding));
     initialValuesByTable.values().forEach(function -> function.addChecks(policy));
     if (authenticator != null) {
       authenticator =
@@ -81,15 +81,15 @@ public final class ApplicationRegistry implements Registry {
     }
   }
 
-  private static <Q, R> Registration<Q, R> addChecks(
-      CodePolicy policy, Registration<Q, R> registration) {
-    return registration.endpoint() instanceof ReadEndpoint
-        ? new Registration<>(
-            registration.endpoint(),
+  private static <Q, R> EndpointBinding<Q, R> addChecks(
+      CodePolicy policy, EndpointBinding<Q, R> binding) {
+    return binding.endpoint() instanceof ReadEndpoint
+        ? new EndpointBinding<>(
+            binding.endpoint(),
             CheckedHandler.<HandlerContext, Q, R>create(
-                policy, registration.handler(), registration.endpoint()),
-            registration.isRerunnable())
-        : registration;
+                policy, binding.handler(), binding.endpoint()),
+            binding.isRerunnable())
+        : binding;
   }
 
   @Override
@@ -109,12 +109,12 @@ public final class ApplicationRegistry implements Registry {
   @Override
   public <Q, R> void addRead(ReadEndpoint<Q, R> endpoint, Handler<ReadContext, Q, R> handler) {
     addUnique(
-        registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler, true));
+        bindings, "endpoint", endpoint.getName(), new EndpointBinding<>(endpoint, handler, true));
   }
 
   @Override
   public <Q, R> void addWrite(WriteEndpoint<Q, R> endpoint, Handler<WriteContext, Q, R> handler) {
-    addUnique(registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler));
+    addUnique(bindings, "endpoint", endpoint.getName(), new EndpointBinding<>(endpoint, handler));
   }
 
   @Override
@@ -129,10 +129,10 @@ public final class ApplicationRegistry implements Registry {
     return authenticator;
   }
 
-  /** Returns the services that have an endpoint, in the order of registration. */
+  /** Returns the services that have an endpoint, in the order of binding. */
   public List<String> listServices() {
-    return registrations.values().stream()
-        .map(registration -> registration.endpoint().getService())
+    return bindings.values().stream()
+        .map(binding -> binding.endpoint().getService())
         .distinct()
         .toList();
   }
@@ -163,12 +163,12 @@ public final class ApplicationRegistry implements Registry {
   }
 
   /** Returns the endpoints of {@code service}. */
-  public List<Registration<?, ?>> getRegistrations(String service) {
-    List<Registration<?, ?>> served = new ArrayList<>(registrations.values());
-    served.removeIf(registration -> !registration.endpoint().getService().equals(service));
+  public List<EndpointBinding<?, ?>> getBindings(String service) {
+    List<EndpointBinding<?, ?>> served = new ArrayList<>(bindings.values());
+    served.removeIf(binding -> !binding.endpoint().getService().equals(service));
     if (authenticator != null
-        && served.stream().anyMatch(registration -> registration.endpoint().requiresIdentity())) {
-      served.add(authenticator.createRegistration(service));
+        && served.stream().anyMatch(binding -> binding.endpoint().requiresIdentity())) {
+      served.add(authenticator.createBinding(service));
     }
     return served;
   }

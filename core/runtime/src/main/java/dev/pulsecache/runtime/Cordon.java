@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime;
 
 import dev.pulsecache.config.Address;
-import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.manager.CacheManager;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.transport.Transport;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime;
 
-import dev.pulsecache.protocol.CacheManager;
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.Manager;
 import dev.pulsecache.runtime.handler.Admission;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import java.util.concurrent.TimeUnit;

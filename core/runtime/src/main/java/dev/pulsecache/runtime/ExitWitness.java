@@ -2,9 +2,9 @@ package dev.pulsecache.runtime;
 
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.protocol.ClusterVersion;
-import dev.pulsecache.protocol.ExitRegistry;
-import dev.pulsecache.protocol.ExitTracker;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.manager.ExitRegistry;
+import dev.pulsecache.protocol.manager.ExitTracker;
 import dev.pulsecache.transport.FileExitRegistry;
 import dev.pulsecache.transport.WitnessLinks;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.pulsecache.runtime;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import dev.pulsecache.transport.LinkStatistics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;

@@ -3,12 +3,12 @@ package dev.pulsecache.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.FillCause;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Diagnostics;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.ExternalReadTracker;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
@@ -103,7 +103,7 @@ public final class NodeDiagnostics {
       case INVALIDATED -> "a dependency was invalidated while the handler ran";
       case WRITE_IN_PROGRESS -> "a store key that it reads is being written";
       case LEASE_BEHIND -> "the link to a dependency is new or late";
-      case TOO_HIGH -> "its chain of calls is too deep";
+      case MAX_HEIGHT_EXCEEDED -> "its chain of calls is too deep";
       case OUT_OF_BUDGET -> "it does not fit in a memory budget";
       case DISABLED -> "caching is off, or an instance is draining, here or below";
       case STORE_UNAVAILABLE -> "the store does not answer, so the database is read uncached";

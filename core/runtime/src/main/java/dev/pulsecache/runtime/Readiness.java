@@ -6,7 +6,7 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.health.GatewayReadiness;
 import dev.pulsecache.runtime.health.ReadSampler;

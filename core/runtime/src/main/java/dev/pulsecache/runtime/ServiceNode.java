@@ -11,15 +11,15 @@ import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
-import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Manager;
-import dev.pulsecache.protocol.ManagerStats;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.Manager;
+import dev.pulsecache.protocol.manager.ManagerStats;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.admission.TimedLink;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
@@ -29,11 +29,11 @@ import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.handler.Dispatcher;
 import dev.pulsecache.runtime.handler.EmbeddedRuns;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.HandlerServices;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.InboundLinks;
-import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.runtime.routing.Membership;
@@ -181,7 +181,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
       loop.execute(() -> node.dispatcher.getAdmissionController().setInstanceCount(instanceCount));
     }
     try {
-      registry.getRegistrations(instance.service()).forEach(node::addEndpoint);
+      registry.getBindings(instance.service()).forEach(node::addEndpoint);
       node.listen(instance.linkAddress());
       return node;
     } catch (IOException | RuntimeException e) {
@@ -227,27 +227,27 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Starts serving another endpoint. With {@link dev.pulsecache.api.Codec#bytes} it is untyped. */
   @CanIgnoreReturnValue
-  public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
-    readiness.sampler.addEndpoint(registration);
-    return dispatcher.addEndpoint(registration);
+  public HostedEndpoint addEndpoint(EndpointBinding<?, ?> binding) {
+    readiness.sampler.addEndpoint(binding);
+    return dispatcher.addEndpoint(binding);
   }
 
   /** Starts serving an integration's endpoint, whose handler is never re-run. */
   public <Q, R> void addEndpoint(
       Endpoint<Q, R> endpoint, Handler<IntegrationContext, Q, R> handler) {
-    addEndpoint(new Registration<>(endpoint, handler));
+    addEndpoint(new EndpointBinding<>(endpoint, handler));
   }
 
   /** Adds an endpoint whose handler the caller runs. Requests for it on a link are rejected. */
   public <Q> EmbeddedEndpoint addEmbeddedEndpoint(
       ReadEndpoint<Q, byte[]> endpoint, EmbeddedEndpoint.Options options) {
-    var registration =
-        new Registration<Q, byte[]>(
+    var binding =
+        new EndpointBinding<Q, byte[]>(
             endpoint,
             (_, _) -> {
               throw new RejectedException(endpoint.getName() + " serves only its own process");
             });
-    return new EmbeddedRuns(addEndpoint(registration), options, services, manager, clock);
+    return new EmbeddedRuns(addEndpoint(binding), options, services, manager, clock);
   }
 
   /** Returns this instance's endpoint named {@code service.method}, or null. */
@@ -278,7 +278,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
    *
    * @param responder called once, on the event loop, at the latest one tick after the timeout, and
    *     possibly before this method returns. It must not throw. The outcome is a {@link
-   *     dev.pulsecache.protocol.CachedResponse} if it was saved.
+   *     dev.pulsecache.protocol.manager.CachedResponse} if it was saved.
    */
   public void invoke(
       HostedEndpoint endpoint,

@@ -6,7 +6,7 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.manager.CachedResponse;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;

@@ -5,8 +5,8 @@ import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -21,7 +21,7 @@ class AuditDeployTest {
 
   private void startLeaf(String id, int version) {
     cluster.start(id);
-    cluster.getNode(id).addEndpoint(new Registration<>(LEAF, (_, _) -> version));
+    cluster.getNode(id).addEndpoint(new EndpointBinding<>(LEAF, (_, _) -> version));
   }
 
   @ParameterizedTest

@@ -8,7 +8,7 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.Manager;
 import dev.pulsecache.runtime.handler.ClientOptions;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.time.Duration;

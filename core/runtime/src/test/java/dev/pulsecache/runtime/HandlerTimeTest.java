@@ -8,8 +8,8 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.CachedResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.ReadEndpoint;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.time.DayOfWeek;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

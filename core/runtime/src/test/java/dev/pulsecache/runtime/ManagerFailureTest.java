@@ -5,9 +5,9 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Diagnostics;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

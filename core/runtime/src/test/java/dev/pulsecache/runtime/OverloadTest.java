@@ -7,8 +7,8 @@ import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
 import java.time.Duration;
 import java.util.List;

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ReadEndpoint;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.manager.CachedResponse;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,7 +3,7 @@ package dev.pulsecache.transport;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import dev.pulsecache.protocol.ExitRegistry;
+import dev.pulsecache.protocol.manager.ExitRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.foreign.Arena;

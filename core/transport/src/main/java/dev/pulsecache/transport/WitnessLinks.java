@@ -2,7 +2,7 @@ package dev.pulsecache.transport;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
-import dev.pulsecache.protocol.WitnessConnector;
+import dev.pulsecache.protocol.manager.WitnessConnector;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 

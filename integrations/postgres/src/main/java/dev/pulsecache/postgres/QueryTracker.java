@@ -16,8 +16,8 @@ import dev.pulsecache.postgres.monitor.DatabaseMonitor;
 import dev.pulsecache.postgres.session.InternalQueries;
 import dev.pulsecache.postgres.session.Session;
 import dev.pulsecache.postgres.sql.QueryText;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.SourceRecord;
+import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.client.ExternalKeys;
 import java.sql.ResultSet;
@@ -133,7 +133,7 @@ final class QueryTracker {
       CallFuture<Optional<SourceRecord>> sourceRecord =
           store.getAsync(SourceRecord.TABLE.getKey(database.sourceId()));
       CallFuture<?> schema =
-          store.getAsync(ExternalKeys.KEYS.getKey(database.sourceId(), Block.SCHEMA_KEY));
+          store.getAsync(ExternalKeys.KEYS.getKey(database.sourceId(), WriteIntent.SCHEMA_KEY));
       // DDL revokes the grant of the schema key.
       boolean wereGrantsHeld = monitor.store.joinReads(List.of(sourceRecord, schema));
       monitor.store.instance.labelRead(schema, () -> "PostgreSQL schema");

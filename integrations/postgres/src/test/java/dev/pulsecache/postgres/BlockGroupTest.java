@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ReadEndpoint;
-import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.store.client.ExternalKeys;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ final class BlockGroupTest {
     DELETED_WHILE_OPEN
   }
 
-  private final Block group = Block.create(WRITTEN.sourceId, 1, Block.SHARED);
+  private final WriteIntent group = WriteIntent.create(WRITTEN.sourceId, 1, WriteIntent.SHARED);
   @TempDir private Path directory;
   @AutoClose private StoreCluster cluster;
 
@@ -133,9 +133,11 @@ final class BlockGroupTest {
   @Test
   void shardThatImportsAnOpenGroupBlocksItsDatabase() throws Exception {
     startCluster(Map.of());
-    List<Block> groups =
-        LongStream.range(2, 10).mapToObj(id -> Block.create(id, 1, Block.SHARED)).toList();
-    for (Block opened : groups) {
+    List<WriteIntent> groups =
+        LongStream.range(2, 10)
+            .mapToObj(id -> WriteIntent.create(id, 1, WriteIntent.SHARED))
+            .toList();
+    for (WriteIntent opened : groups) {
       commitBatch(opened.createGroupOpening());
       commitBatch(opened.createMemberInsertion(0, WRITTEN_KEYS));
     }
@@ -147,7 +149,7 @@ final class BlockGroupTest {
             groups.stream()
                 .map(opened -> tryCommitBatch(opened.createMemberInsertion(1, WRITTEN_KEYS))))
         .contains(true, false);
-    for (Block opened : groups) {
+    for (WriteIntent opened : groups) {
       var request = new Request(opened.sourceId(), WRITTEN.key);
       assertBlocked(request);
       commitBatch(opened.createGroupClosing(List.of(), WRITTEN_KEYS));

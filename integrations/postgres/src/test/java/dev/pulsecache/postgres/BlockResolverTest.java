@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.postgres.barrier.BlockResolver;
 import dev.pulsecache.postgres.barrier.Changes;
-import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.WriteIntent;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -23,7 +23,7 @@ final class BlockResolverTest extends TrackerTestBase {
         var copyTracker = new PostgresTracker(createDataSource(copy.getUrl()))) {
       copy.promote();
       prepareTransaction(UPDATE);
-      Block block = listBlocks().getFirst();
+      WriteIntent block = listBlocks().getFirst();
       copyTracker.runTransaction(
           cluster.getInstance(WRITER),
           session -> executeSql(session, "DELETE FROM prices WHERE id = 2"));

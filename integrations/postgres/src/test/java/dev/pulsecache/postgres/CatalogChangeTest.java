@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.SourceRecord;
+import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -183,7 +183,7 @@ final class CatalogChangeTest extends TrackerTestBase {
     connection.setAutoCommit(false);
     executeSql(connection, sql);
     assertThat(executeSql(connection, "SELECT pulse.get_changes()"))
-        .endsWith(" " + Block.SCHEMA_KEY);
+        .endsWith(" " + WriteIntent.SCHEMA_KEY);
     connection.rollback();
 
     executeSql(connection, sql);

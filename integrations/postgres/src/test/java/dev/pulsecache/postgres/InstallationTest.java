@@ -10,7 +10,7 @@ import dev.pulsecache.postgres.barrier.Changes;
 import dev.pulsecache.postgres.generation.Generation;
 import dev.pulsecache.postgres.generation.GenerationSequence;
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.io.IOException;
 import java.io.InputStream;
@@ -218,7 +218,7 @@ final class InstallationTest extends TrackerTestBase {
         connection,
         "SELECT pulse.confirm_barrier('%s:%s'); COMMIT".formatted(fields[1], transaction.digest()));
 
-    assertThat(transaction.keys()).doesNotContain(Block.SCHEMA_KEY);
+    assertThat(transaction.keys()).doesNotContain(WriteIntent.SCHEMA_KEY);
     assertThat(executeSql(connection, "TABLE prices")).isEqualTo("none");
   }
 

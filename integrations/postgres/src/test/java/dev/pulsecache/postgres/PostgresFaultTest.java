@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
@@ -181,15 +181,15 @@ final class PostgresFaultTest extends TrackerTestBase {
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
   }
 
-  /** An open group also has the id {@link Block#SHARED}, but its row lists no keys. */
+  /** An open group also has the id {@link WriteIntent#SHARED}, but its row lists no keys. */
   private boolean hasOnlySharedKeyBlocks() throws SQLException {
     var store =
         StoreClient.fromNode(cluster.getInstance(WRITER))
             .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
     var blocks = listBlocks();
-    for (Block block : blocks) {
+    for (WriteIntent block : blocks) {
       var row = store.get(ExternalKeys.BLOCKS.getKey(block.sourceId(), block.blockId()));
-      if (block.transactionId() != Block.SHARED
+      if (block.transactionId() != WriteIntent.SHARED
           || row.isEmpty()
           || Arrays.equals(row.get(), BlockValue.OPEN_GROUP.encode())) {
         return false;

@@ -12,10 +12,10 @@ import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
-import dev.pulsecache.postgres.store.Block;
+import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.NodeDiagnostics;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
@@ -231,13 +231,13 @@ abstract class TrackerTestBase {
     assertThat(runQuery(query)).isEqualTo(after);
   }
 
-  List<Block> listBlocks() throws SQLException {
+  List<WriteIntent> listBlocks() throws SQLException {
     long sourceId =
         Long.parseLong(executeSql(connection, "SELECT source_id FROM pulse.installation"));
     StoreWriter store =
         StoreClient.fromNode(cluster.getInstance(WRITER))
             .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
-    return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
+    return store.scan(WriteIntent.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
   }
 
   static void commitSql(String sql) {

@@ -28,7 +28,7 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
       NodeOptions options,
       UnaryOperator<OutcomeFetcher> fetcherDecorator)
       throws IOException {
-    if (application.getRegistrations(instance.service()).isEmpty()) {
+    if (application.getBindings(instance.service()).isEmpty()) {
       throw new InvalidInputException(
           "services.%s: application.class registers no endpoint named %<s.*"
               .formatted(instance.service()));

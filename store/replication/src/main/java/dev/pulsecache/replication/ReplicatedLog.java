@@ -137,7 +137,7 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /** Makes this follower stand for election, because clients cannot reach the leader. */
-  default void challengeLeader() {}
+  default void forceElection() {}
 
   /** Returns whether a silent or slow leader was replaced within about the last minute. */
   default boolean hasRecentLeaderTimeout() {

@@ -1,9 +1,9 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.GrantorLink;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.Shard;

@@ -1,9 +1,9 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.GrantorLink;
-import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.GrantorLink;
+import dev.pulsecache.protocol.manager.OriginManager;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.RoutedArgument;

@@ -150,7 +150,7 @@ final class Relays {
       } else if (clientLink.isOpen()
           && leaderId.equals(replica.getRedirectHint())
           && peers.recordRelayFailure(leaderId)) {
-        replica.challengeLeader();
+        replica.forceElection();
       }
       clientLink.close("the relay to " + leaderId + " closed: " + reason);
     }

@@ -9,10 +9,10 @@ import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.HotKey;
-import dev.pulsecache.protocol.KeyRange;
-import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.ManagerStats;
+import dev.pulsecache.protocol.origin.HotKey;
+import dev.pulsecache.protocol.origin.KeyRange;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
@@ -321,10 +321,10 @@ final class Replica implements StateMachine {
     return log != null && log.isLeaderDelayed() ? "" : getLeaderHint();
   }
 
-  /** See {@link ReplicatedLog#challengeLeader}. */
-  void challengeLeader() {
+  /** See {@link ReplicatedLog#forceElection}. */
+  void forceElection() {
     if (log != null && onDrained == null && !isLeadershipDeclined) {
-      log.challengeLeader();
+      log.forceElection();
     }
   }
 

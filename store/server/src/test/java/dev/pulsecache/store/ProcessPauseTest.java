@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManualClock;
+import dev.pulsecache.protocol.manager.Manager;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.store.term.FunctionRunner;
 import dev.pulsecache.transport.EpollLoop;

@@ -11,7 +11,7 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.WriteEndpoint;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

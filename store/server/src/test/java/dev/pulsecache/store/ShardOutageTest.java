@@ -11,8 +11,8 @@ import static dev.pulsecache.store.TestApplication.SQUARES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;

@@ -13,14 +13,14 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
-import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.store.reshard.Reshard;
@@ -237,7 +237,7 @@ public final class StoreCluster implements AutoCloseable {
       } else {
         var node = ServiceNode.start(loop, config, (InstanceConfig) process, registry, options);
         instances.put(id, node);
-        node.addEndpoint(new Registration<>(getTaskEndpoint(id), this::runTask));
+        node.addEndpoint(new EndpointBinding<>(getTaskEndpoint(id), this::runTask));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -7,8 +7,8 @@ import static dev.pulsecache.store.StressApplication.GROUP_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Endpoint;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.store.StressApplication.View;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.ProcessConfig;
-import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import dev.pulsecache.runtime.GuardControls;
 import dev.pulsecache.runtime.ServiceNode;
 import java.nio.file.Path;

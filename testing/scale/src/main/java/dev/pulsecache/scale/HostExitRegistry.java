@@ -1,6 +1,6 @@
 package dev.pulsecache.scale;
 
-import dev.pulsecache.protocol.ExitRegistry;
+import dev.pulsecache.protocol.manager.ExitRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

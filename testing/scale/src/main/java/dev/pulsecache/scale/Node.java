@@ -4,7 +4,7 @@ import dev.pulsecache.bench.service.HandlerEnvironment;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.inmemory.InMemoryProcess;
-import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.store.StoreNode;

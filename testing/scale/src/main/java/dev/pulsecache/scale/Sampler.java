@@ -2,7 +2,7 @@ package dev.pulsecache.scale;
 
 import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.SimulatedHost;
-import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import io.micrometer.core.instrument.Meter;
 import java.time.Duration;
 import java.util.HashMap;

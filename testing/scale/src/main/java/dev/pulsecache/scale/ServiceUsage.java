@@ -1,6 +1,6 @@
 package dev.pulsecache.scale;
 
-import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -21,7 +21,7 @@ import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.inmemory.SimulatedHost;
 import dev.pulsecache.inmemory.SimulatedZone;
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.Manager;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.ExitWitness;
 import dev.pulsecache.runtime.ServiceNode;

@@ -1,9 +1,9 @@
 package dev.pulsecache.simulator;
 
-import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.protocol.Coalescer;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Coalescer;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.model.CallNode;
 import java.util.ArrayDeque;

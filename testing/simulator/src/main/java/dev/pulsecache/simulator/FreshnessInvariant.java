@@ -2,8 +2,8 @@ package dev.pulsecache.simulator;
 
 import static dev.pulsecache.simulator.InvariantViolation.Kind.FRESHNESS;
 
-import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.Scheduler;
 import dev.pulsecache.simulator.environment.SimulatedProcess;

@@ -1,14 +1,14 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.ClusterVersion;
-import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.LeaseSettings;
-import dev.pulsecache.protocol.Manager;
-import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.MemoryLimits;
-import dev.pulsecache.protocol.TableInvariants;
+import dev.pulsecache.protocol.manager.Diagnostics;
+import dev.pulsecache.protocol.manager.GrantorLink;
+import dev.pulsecache.protocol.manager.Manager;
+import dev.pulsecache.protocol.manager.ManagerStats;
+import dev.pulsecache.protocol.manager.TableInvariants;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;

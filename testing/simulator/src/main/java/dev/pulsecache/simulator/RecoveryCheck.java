@@ -7,7 +7,7 @@ import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.LeaseSettings;
-import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.ServiceCall;

@@ -1,13 +1,13 @@
 package dev.pulsecache.simulator;
 
-import dev.pulsecache.protocol.CacheManager;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.Rerun;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;

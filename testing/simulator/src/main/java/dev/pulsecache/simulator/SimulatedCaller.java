@@ -2,15 +2,15 @@ package dev.pulsecache.simulator;
 
 import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 
-import dev.pulsecache.protocol.CacheManager;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.HolderLink;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.Resend;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.HolderLink;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.Resend;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
 import dev.pulsecache.simulator.model.CallNode;

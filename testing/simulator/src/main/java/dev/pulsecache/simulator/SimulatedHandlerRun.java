@@ -1,10 +1,10 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.Expiry;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.ReadSet;
 import dev.pulsecache.simulator.environment.SimulatedClock;
 import dev.pulsecache.simulator.model.Body;
 import dev.pulsecache.simulator.model.CallNode;

@@ -1,8 +1,8 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.OriginRecord;
-import dev.pulsecache.protocol.OriginState;
+import dev.pulsecache.protocol.origin.OriginRecord;
+import dev.pulsecache.protocol.origin.OriginState;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.model.Snapshot;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package dev.pulsecache.simulator;
 
-import dev.pulsecache.protocol.ExitRegistry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
-import dev.pulsecache.protocol.WitnessConnector;
+import dev.pulsecache.protocol.manager.ExitRegistry;
+import dev.pulsecache.protocol.manager.WitnessConnector;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;

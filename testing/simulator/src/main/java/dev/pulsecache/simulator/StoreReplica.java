@@ -1,7 +1,7 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.LeaseSettings;
-import dev.pulsecache.protocol.OriginState;
+import dev.pulsecache.protocol.origin.OriginState;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
 import dev.pulsecache.simulator.model.Snapshot;

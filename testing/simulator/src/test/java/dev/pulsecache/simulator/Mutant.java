@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
@@ -55,6 +57,21 @@ record Mutant(String className, String original, String replacement) {
     }
   }
 
+  /** Returns the qualified name of a test class of the protocol module. */
+  static String findTestClassName(String simpleName) throws IOException {
+    Path file = findFile(TEST_CLASS_DIRECTORY, simpleName + ".class");
+    String packagePath = TEST_CLASS_DIRECTORY.relativize(file.getParent()).toString();
+    return packagePath.replace('/', '.') + "." + simpleName;
+  }
+
+  private static Path findFile(Path directory, String fileName) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      List<Path> matches = files.filter(file -> file.endsWith(fileName)).toList();
+      assertThat(matches).as("files named %s in %s", fileName, directory).hasSize(1);
+      return matches.getFirst();
+    }
+  }
+
   /** Compiles the mutated class, and returns a loader in which it replaces the original. */
   ClassLoader compileClass(Path outputDirectory) throws IOException {
     String fileName = className + ".java";
@@ -66,7 +83,7 @@ record Mutant(String className, String original, String replacement) {
             .map(Pattern::quote)
             .collect(joining("\\s*"));
     Matcher matcher =
-        Pattern.compile(pattern).matcher(Files.readString(SOURCE_DIRECTORY.resolve(fileName)));
+        Pattern.compile(pattern).matcher(Files.readString(findFile(SOURCE_DIRECTORY, fileName)));
     assertThat(matcher.results().count())
         .as(
             "occurrences of `%s` in %s; update mutants.txt if the code has changed",

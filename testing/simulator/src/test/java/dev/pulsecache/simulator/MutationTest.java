@@ -6,6 +6,7 @@ import static org.junit.platform.commons.support.AnnotationSupport.findAnnotated
 import static org.junit.platform.commons.support.HierarchyTraversalMode.TOP_DOWN;
 import static org.junit.platform.commons.support.ReflectionSupport.invokeMethod;
 
+import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.OptionalLong;
@@ -62,14 +63,14 @@ class MutationTest {
         testName);
   }
 
-  public static void main(String[] arguments) throws ReflectiveOperationException {
+  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
     assertTestFails(MutationTest.class.getClassLoader(), arguments[0]);
   }
 
   private static void assertTestFails(ClassLoader loader, String testName)
-      throws ReflectiveOperationException {
+      throws IOException, ReflectiveOperationException {
     String[] classAndMethod = testName.split("#", 2);
-    Class<?> testClass = loader.loadClass("dev.pulsecache.protocol." + classAndMethod[0]);
+    Class<?> testClass = loader.loadClass(Mutant.findTestClassName(classAndMethod[0]));
     Method testMethod = testClass.getDeclaredMethod(classAndMethod[1]);
     Object test = ReflectionSupport.newInstance(testClass);
     findAnnotatedMethods(testClass, BeforeEach.class, TOP_DOWN)

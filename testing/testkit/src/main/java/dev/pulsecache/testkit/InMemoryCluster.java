@@ -14,14 +14,14 @@ import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.InitialValueFunction;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.CheckedHandler;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
-import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.store.StoreNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,7 +65,7 @@ final class InMemoryCluster implements AutoCloseable {
   private final List<StoreNode> replicas = new ArrayList<>();
   private final LongSupplier wallClockMs;
   private final Duration timeout;
-  private final Collection<Registration<?, ?>> registrations;
+  private final Collection<EndpointBinding<?, ?>> bindings;
   private final Collection<InitialValueFunction> initialValueFunctions;
   private final AtomicBoolean hasPendingClear = new AtomicBoolean();
   private final Runnable listenerRemoval;
@@ -74,14 +74,14 @@ final class InMemoryCluster implements AutoCloseable {
   /** The store takes its functions from {@code registry}. */
   InMemoryCluster(
       ApplicationRegistry registry,
-      Collection<Registration<?, ?>> registrations,
+      Collection<EndpointBinding<?, ?>> bindings,
       LongSupplier wallClockMs,
       Duration timeout) {
     this.wallClockMs = wallClockMs;
     this.timeout = timeout;
-    this.registrations = registrations;
+    this.bindings = bindings;
     this.initialValueFunctions = registry.getInitialValueFunctions();
-    ClusterConfig config = createConfig(registrations);
+    ClusterConfig config = createConfig(bindings);
     var logFactory = new InMemoryLogFactory();
     try {
       for (ProcessConfig processConfig : config.getProcesses()) {
@@ -95,12 +95,11 @@ final class InMemoryCluster implements AutoCloseable {
           case InstanceConfig instance -> {
             var node = ServiceNode.startClient(process.getLoop(), config, instance.id(), options);
             nodesByService.put(instance.service(), node);
-            registrations.stream()
-                .filter(
-                    registration -> registration.endpoint().getService().equals(instance.service()))
+            bindings.stream()
+                .filter(binding -> binding.endpoint().getService().equals(instance.service()))
                 .forEach(node::addEndpoint);
             node.addEndpoint(
-                LinkWarmUp.createRegistration(instance.service(), config.services().keySet()));
+                LinkWarmUp.createBinding(instance.service(), config.services().keySet()));
             node.listen(instance.linkAddress());
           }
         }
@@ -145,11 +144,10 @@ final class InMemoryCluster implements AutoCloseable {
   /** Returns a line for each member outside the allowlist that cached code has used. */
   String describeViolations() {
     var lines = new StringBuilder();
-    for (Registration<?, ?> registration : registrations) {
-      if (registration.handler() instanceof CheckedHandler<?, ?, ?> handler) {
+    for (EndpointBinding<?, ?> binding : bindings) {
+      if (binding.handler() instanceof CheckedHandler<?, ?, ?> handler) {
         for (Violation violation : handler.code().listViolations()) {
-          lines.append(
-              "\n  %s: %s".formatted(registration.endpoint().getName(), violation.message()));
+          lines.append("\n  %s: %s".formatted(binding.endpoint().getName(), violation.message()));
         }
       }
     }
@@ -225,11 +223,11 @@ final class InMemoryCluster implements AutoCloseable {
   }
 
   /** The addresses and directories only name the processes; none is opened. */
-  private ClusterConfig createConfig(Collection<Registration<?, ?>> registrations) {
+  private ClusterConfig createConfig(Collection<EndpointBinding<?, ?>> bindings) {
     Map<String, Object> services = new LinkedHashMap<>();
-    for (Registration<?, ?> registration : registrations) {
+    for (EndpointBinding<?, ?> binding : bindings) {
       services.computeIfAbsent(
-          registration.endpoint().getService(),
+          binding.endpoint().getService(),
           name -> Map.of("instances", List.of(describeProcess(name + "-0"))));
     }
     List<?> members =

@@ -3,7 +3,7 @@ package dev.pulsecache.testkit;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import java.util.Collection;
 
 /**
@@ -17,9 +17,9 @@ final class LinkWarmUp {
 
   private LinkWarmUp() {}
 
-  static Registration<Boolean, Boolean> createRegistration(
+  static EndpointBinding<Boolean, Boolean> createBinding(
       String service, Collection<String> services) {
-    return new Registration<>(
+    return new EndpointBinding<>(
         createEndpoint(service),
         (context, callsServices) -> {
           if (callsServices) {

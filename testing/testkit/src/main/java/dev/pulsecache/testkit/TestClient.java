@@ -6,12 +6,12 @@ import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.IdentifiedRequest;
 import dev.pulsecache.runtime.handler.LossyResponses;
-import dev.pulsecache.runtime.handler.Registration;
 import java.util.Locale;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +124,7 @@ public sealed class TestClient permits TestKit {
   }
 
   private <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
-    byte[] argument = Registration.encodeRequest(endpoint, request);
+    byte[] argument = EndpointBinding.encodeRequest(endpoint, request);
     if (endpoint.requiresIdentity()) {
       if (identity == null) {
         throw new IllegalStateException(

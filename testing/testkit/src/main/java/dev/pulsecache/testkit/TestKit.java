@@ -15,8 +15,8 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.CheckedHandler;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.runtime.handler.Registration;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ public final class TestKit extends TestClient implements AutoCloseable {
   public static final class Builder {
     private final Application application;
     private final Map<String, String> settings = new LinkedHashMap<>();
-    private final Map<String, Registration<?, ?>> stubs = new LinkedHashMap<>();
+    private final Map<String, EndpointBinding<?, ?>> stubs = new LinkedHashMap<>();
     private final List<String> trustedCalls = new ArrayList<>();
     private Instant time = Instant.parse("2030-01-01T00:00:00Z");
     private Duration timeout = Duration.ofMinutes(1);
@@ -98,7 +98,7 @@ public final class TestKit extends TestClient implements AutoCloseable {
     @CanIgnoreReturnValue
     public <Q, R> Builder withStub(
         ReadEndpoint<Q, R> endpoint, Handler<ReadContext, Q, R> handler) {
-      stubs.put(endpoint.getName(), new Registration<>(endpoint, handler, true));
+      stubs.put(endpoint.getName(), new EndpointBinding<>(endpoint, handler, true));
       return this;
     }
 
@@ -108,7 +108,7 @@ public final class TestKit extends TestClient implements AutoCloseable {
     @CanIgnoreReturnValue
     public <Q, R> Builder withStub(
         WriteEndpoint<Q, R> endpoint, Handler<WriteContext, Q, R> handler) {
-      stubs.put(endpoint.getName(), new Registration<>(endpoint, handler));
+      stubs.put(endpoint.getName(), new EndpointBinding<>(endpoint, handler));
       return this;
     }
 
@@ -128,29 +128,28 @@ public final class TestKit extends TestClient implements AutoCloseable {
     var registry =
         ApplicationRegistry.loadChecked(
             builder.application, builder.settings, builder.trustedCalls);
-    Map<String, Registration<?, ?>> registrations = new LinkedHashMap<>();
+    Map<String, EndpointBinding<?, ?>> bindings = new LinkedHashMap<>();
     registry.listServices().stream()
-        .flatMap(service -> registry.getRegistrations(service).stream())
-        .forEach(
-            registration -> registrations.put(registration.endpoint().getName(), registration));
-    registrations.putAll(builder.stubs);
-    registrations.put(
+        .flatMap(service -> registry.getBindings(service).stream())
+        .forEach(binding -> bindings.put(binding.endpoint().getName(), binding));
+    bindings.putAll(builder.stubs);
+    bindings.put(
         RUN_TASK.getName(),
-        new Registration<>(
+        new EndpointBinding<>(
             RUN_TASK,
             (context, _) -> {
               Objects.requireNonNull(currentTask.get()).accept(context.getStore());
               return true;
             }));
     Authenticator registered = registry.getAuthenticator();
-    Registration<String, Identity> authentication =
-        registered == null ? null : registered.createRegistration(SERVICE);
+    EndpointBinding<String, Identity> authentication =
+        registered == null ? null : registered.createBinding(SERVICE);
     if (authentication != null) {
-      registrations.put(authentication.endpoint().getName(), authentication);
+      bindings.put(authentication.endpoint().getName(), authentication);
     }
-    registrations.replaceAll((_, registration) -> recordFailures(registration, failures));
+    bindings.replaceAll((_, binding) -> recordFailures(binding, failures));
     super(
-        new InMemoryCluster(registry, registrations.values(), timeMs::get, builder.timeout),
+        new InMemoryCluster(registry, bindings.values(), timeMs::get, builder.timeout),
         failures,
         null);
     this.wallClockMs = timeMs;
@@ -233,15 +232,15 @@ public final class TestKit extends TestClient implements AutoCloseable {
     cluster.close();
   }
 
-  private static <Q, R> Registration<Q, R> recordFailures(
-      Registration<Q, R> registration, Queue<Throwable> failures) {
-    return new Registration<>(
-        registration.endpoint(),
+  private static <Q, R> EndpointBinding<Q, R> recordFailures(
+      EndpointBinding<Q, R> binding, Queue<Throwable> failures) {
+    return new EndpointBinding<>(
+        binding.endpoint(),
         CheckedHandler.<HandlerContext, Q, R>copyChecks(
-            registration.handler(),
+            binding.handler(),
             (context, request) -> {
               try {
-                return registration.handler().handle(context, request);
+                return binding.handler().handle(context, request);
               } catch (ServiceException e) {
                 throw e;
               } catch (Exception | Error e) {
@@ -249,6 +248,6 @@ public final class TestKit extends TestClient implements AutoCloseable {
                 throw e;
               }
             }),
-        registration.isRerunnable());
+        binding.isRerunnable());
   }
 }

@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.admission;
 
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.Manager;
 
 /**
  * Detects overload from queueing time. As in CoDel, the signal is the standing delay: the least

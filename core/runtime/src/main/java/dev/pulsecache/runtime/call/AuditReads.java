@@ -1,8 +1,8 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,13 +1,13 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.protocol.CacheManager;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Diagnostics;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Diagnostics;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.ReadSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

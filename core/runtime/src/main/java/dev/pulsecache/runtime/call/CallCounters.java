@@ -1,10 +1,10 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.FillCause;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;

@@ -4,14 +4,14 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
-import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.ReadSet;
+import dev.pulsecache.protocol.manager.Rerun;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
@@ -56,7 +56,7 @@ public final class CallScope {
   private int openWriteCount;
 
   @GuardedBy("this")
-  private boolean usesOutsideSystem;
+  private boolean hasExternalEffects;
 
   /** Null unless the run's output may be compared with a cached one. */
   private final @Nullable AuditReads auditReads;
@@ -420,12 +420,12 @@ public final class CallScope {
   /** Atomic with {@link #close}: either it throws, or the run's outcome accounts for an effect. */
   public synchronized void markUncacheable() {
     markUnsaved(UnsavedReason.NONDETERMINISTIC);
-    usesOutsideSystem = true;
+    hasExternalEffects = true;
   }
 
   /** Returns whether the handler may have had effects besides its calls. */
-  public synchronized boolean usesOutsideSystem() {
-    return usesOutsideSystem;
+  public synchronized boolean hasExternalEffects() {
+    return hasExternalEffects;
   }
 
   /** Returns the wall-clock time. The result is revoked if the clock steps back before it. */

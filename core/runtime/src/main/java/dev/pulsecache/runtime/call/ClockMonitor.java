@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.Manager;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Detects pauses of the process, and backward steps of its wall clock. Thread-safe. */

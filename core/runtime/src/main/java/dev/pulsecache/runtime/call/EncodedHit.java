@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.api.CallFuture;
-import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.manager.CachedResponse;
 
 /** A hit that is decoded when it is joined. It leaves an immutable value for later hits. */
 final class EncodedHit<R> implements CallFuture<R> {

@@ -2,9 +2,9 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.RequestKind;
-import dev.pulsecache.protocol.Rerun;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Rerun;
 import org.jspecify.annotations.Nullable;
 
 /** What a handler run may do, and where its reads get their answers. */

@@ -3,9 +3,9 @@ package dev.pulsecache.runtime.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.CallFuture;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CachedResponse;
 import dev.pulsecache.runtime.integration.ExternalReads;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,9 +8,9 @@ import dev.pulsecache.api.NotFoundException;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.UnauthenticatedException;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.regex.Pattern;
 
 /** Creates failed outcomes, and converts between them and the API's exceptions. */

@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 

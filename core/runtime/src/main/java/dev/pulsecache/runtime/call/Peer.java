@@ -2,10 +2,10 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.FailureDomain;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.policy.FailureDomain;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package dev.pulsecache.runtime.call;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReuseObserver;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.ReuseObserver;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.pulsecache.runtime.call;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

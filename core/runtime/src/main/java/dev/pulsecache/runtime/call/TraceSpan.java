@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import com.google.errorprone.annotations.MustBeClosed;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import io.opentelemetry.api.GlobalOpenTelemetry;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;

@@ -1,6 +1,6 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.protocol.FailureDomain;
+import dev.pulsecache.protocol.policy.FailureDomain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

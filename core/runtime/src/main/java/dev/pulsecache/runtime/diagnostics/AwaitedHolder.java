@@ -1,8 +1,8 @@
 package dev.pulsecache.runtime.diagnostics;
 
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Diagnostics;
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.Diagnostics;
+import dev.pulsecache.protocol.manager.Manager;
 import java.util.List;
 import java.util.function.Function;
 

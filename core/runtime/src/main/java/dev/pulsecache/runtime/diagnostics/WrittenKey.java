@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.protocol.FillHistory;
 import dev.pulsecache.protocol.Revocation;
+import dev.pulsecache.protocol.manager.FillHistory;
 import java.util.List;
 import java.util.Map;
 

@@ -3,7 +3,7 @@ package dev.pulsecache.runtime.handler;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.Failures;
 import java.util.Collection;

@@ -18,11 +18,11 @@ public record Authenticator(String headerName, Handler<ReadContext, String, Iden
     return service + "._authenticate";
   }
 
-  public Registration<String, Identity> createRegistration(String service) {
+  public EndpointBinding<String, Identity> createBinding(String service) {
     var endpoint =
         ReadEndpoint.of(
             getEndpointName(service), Codec.json(String.class), IdentifiedRequest.IDENTITY_CODEC);
-    return new Registration<>(
+    return new EndpointBinding<>(
         endpoint, CheckedHandler.copyChecks(handler, this::authenticate), true);
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.CacheModes;
-import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.manager.CacheManager;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Criticality;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.admission.EndpointQueue;
 import dev.pulsecache.runtime.admission.Permit;

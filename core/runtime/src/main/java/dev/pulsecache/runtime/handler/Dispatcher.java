@@ -5,18 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.protocol.CacheManager;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
-import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.CachedResponse;
+import dev.pulsecache.protocol.manager.Coalescer;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.Rerun;
 import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
@@ -81,11 +81,11 @@ public final class Dispatcher {
 
   /** Starts serving an endpoint. Thread-safe. */
   @CanIgnoreReturnValue
-  public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
+  public HostedEndpoint addEndpoint(EndpointBinding<?, ?> binding) {
     var endpoint =
         new HostedEndpoint(
-            registration,
-            cacheSwitch.getMode(registration.endpoint().getName()),
+            binding,
+            cacheSwitch.getMode(binding.endpoint().getName()),
             new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs),
             admissionController,
             caller.createMemoryShare(),
@@ -303,7 +303,7 @@ public final class Dispatcher {
   /** R14: runs a handler against the value that its only dependency is about to take. */
   private void startRerun(Rerun rerun) {
     HostedEndpoint endpoint = requireNonNull(endpoints.get(rerun.getKey().getEndpoint()));
-    if (!endpoint.registration.isRerunnable()
+    if (!endpoint.binding.isRerunnable()
         || endpoint.queueDelay.isCongested()
         || admission.runningHandlers.isAtLimit(endpoint)) {
       rerun.fail();

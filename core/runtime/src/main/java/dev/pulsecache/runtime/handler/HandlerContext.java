@@ -232,7 +232,7 @@ public final class HandlerContext implements IntegrationContext {
   }
 
   private <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
-    byte[] argument = Registration.encodeRequest(endpoint, request);
+    byte[] argument = EndpointBinding.encodeRequest(endpoint, request);
     if (endpoint.requiresIdentity()) {
       argument =
           new IdentifiedRequest(getIdentity(), ProxiedRequest.requireUnreserved(argument)).encode();

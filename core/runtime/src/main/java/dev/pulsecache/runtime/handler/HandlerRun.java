@@ -13,10 +13,10 @@ import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.ReadSet;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.CancellationMonitor;
@@ -107,7 +107,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     this.context = new HandlerContext(services, scope, this);
     this.code =
         policy.mode().cacheUse() != CacheUse.OFF
-                && endpoint.registration.handler() instanceof CheckedHandler<?, ?, ?> checked
+                && endpoint.binding.handler() instanceof CheckedHandler<?, ?, ?> checked
             ? checked.code()
             : null;
   }
@@ -185,7 +185,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     CheckedRun checkedRun = code == null ? null : code.createRun();
     try (var _ = TraceSpan.makeCurrent(scope.getTraceContext());
         var _ = checkedRun == null ? null : checkedRun.enter()) {
-      invokeHandler(endpoint.registration);
+      invokeHandler(endpoint.binding);
     } catch (Throwable e) {
       recordException(e);
     }
@@ -217,7 +217,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   /** A handler that calls {@code markUncacheable} may use anything. */
   private void recordViolation(CheckedCode code, @Nullable Violation violation) {
-    if (violation != null && !scope.usesOutsideSystem()) {
+    if (violation != null && !scope.hasExternalEffects()) {
       context.markUnsaved(UnsavedReason.UNTRACKED_INPUT, violation.message());
       if (code.recordViolation(violation)) {
         logger.warn(
@@ -229,7 +229,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     }
   }
 
-  private <Q, R> void invokeHandler(Registration<Q, R> registration) throws Exception {
+  private <Q, R> void invokeHandler(EndpointBinding<Q, R> binding) throws Exception {
     if (clock.getMonotonicNs() >= deadlineNs) {
       recordFailure(Status.OUTCOME_UNKNOWN, "the deadline passed before the handler started");
       return;
@@ -241,20 +241,18 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
           scope
               .getMemory()
               .decodeCharged(
-                  endpoint.getName(),
-                  key.getArgument(),
-                  () -> decodeRequest(registration.endpoint()));
+                  endpoint.getName(), key.getArgument(), () -> decodeRequest(binding.endpoint()));
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;
     }
     R response;
     try {
-      response = registration.handler().handle(context, request);
+      response = binding.handler().handle(context, request);
     } finally {
       deferredFailures = scope.runDeferredCalls();
     }
-    body = encodeResponse(registration.endpoint().getResponseCodec(), response);
+    body = encodeResponse(binding.endpoint().getResponseCodec(), response);
   }
 
   private <R> byte[] encodeResponse(Codec<R> codec, R response) {
@@ -291,7 +289,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   /** A failure means "no effect" only if none of the handler's writes can have been applied. */
   private void finishWrites() {
-    boolean mayHaveEffect = scope.awaitWrites() || scope.usesOutsideSystem();
+    boolean mayHaveEffect = scope.awaitWrites() || scope.hasExternalEffects();
     if (scope.hasUnfinishedExternalWrite()) {
       recordFailure(
           Status.OUTCOME_UNKNOWN, "the handler returned during a write to an outside system");

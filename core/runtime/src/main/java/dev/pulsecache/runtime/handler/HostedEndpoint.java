@@ -6,7 +6,7 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.admission.EndpointQueue;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An endpoint with its handler, as one instance serves it. Public methods are thread-safe. */
 public final class HostedEndpoint {
-  final Registration<?, ?> registration;
+  final EndpointBinding<?, ?> binding;
   final EndpointSchedule schedule = new EndpointSchedule();
   final CallCounters counters = new CallCounters();
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
@@ -55,7 +55,7 @@ public final class HostedEndpoint {
   private final LatencyHistogram missLatencies = new LatencyHistogram();
 
   HostedEndpoint(
-      Registration<?, ?> registration,
+      EndpointBinding<?, ?> binding,
       CacheMode mode,
       QueueDelayMonitor queueDelay,
       AdmissionController admission,
@@ -66,11 +66,11 @@ public final class HostedEndpoint {
     this.admission = admission;
     this.mode = mode;
     this.queueDelay = queueDelay;
-    this.registration = registration;
+    this.binding = binding;
   }
 
   public Endpoint<?, ?> getEndpoint() {
-    return registration.endpoint();
+    return binding.endpoint();
   }
 
   public String getName() {
@@ -95,7 +95,7 @@ public final class HostedEndpoint {
    * @throws IllegalArgumentException with a message for the client
    */
   public CallKey createKey(Map<String, List<String>> parameters) {
-    return new CallKey(getName(), registration.encodeParameters(parameters));
+    return new CallKey(getName(), binding.encodeParameters(parameters));
   }
 
   /**
@@ -104,7 +104,7 @@ public final class HostedEndpoint {
    * @throws IllegalArgumentException with a message for the client
    */
   public CallKey createKey(byte[] body) {
-    return new CallKey(getName(), registration.canonicalizeRequest(body));
+    return new CallKey(getName(), binding.canonicalizeRequest(body));
   }
 
   /**

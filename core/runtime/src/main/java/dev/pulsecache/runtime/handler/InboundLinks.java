@@ -1,13 +1,13 @@
 package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.config.HeapShare;
-import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.GrantorLink;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.protocol.manager.GrantorLink;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;

@@ -3,11 +3,11 @@ package dev.pulsecache.runtime.handler;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Coalescer;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.manager.ReadSet;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.RequestCriticality;
 import dev.pulsecache.runtime.call.DeadlineList;

@@ -1,8 +1,8 @@
 package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.call.TraceSpan;
 import org.jspecify.annotations.Nullable;

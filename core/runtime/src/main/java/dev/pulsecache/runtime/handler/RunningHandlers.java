@@ -2,8 +2,8 @@ package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package dev.pulsecache.runtime.health;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -4,10 +4,10 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.Authenticator;
-import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -50,10 +50,10 @@ public final class ReadSampler {
   /**
    * Credentials stay in this process, as do the requests of an integration, which may hold some.
    */
-  public void addEndpoint(Registration<?, ?> registration) {
-    Endpoint<?, ?> endpoint = registration.endpoint();
+  public void addEndpoint(EndpointBinding<?, ?> binding) {
+    Endpoint<?, ?> endpoint = binding.endpoint();
     if (endpoint instanceof ReadEndpoint
-        && registration.isRerunnable()
+        && binding.isRerunnable()
         && !endpoint.getName().equals(Authenticator.getEndpointName(endpoint.getService()))) {
       replayableEndpoints.add(endpoint.getName());
     }

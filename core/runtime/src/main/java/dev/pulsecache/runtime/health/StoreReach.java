@@ -1,6 +1,6 @@
 package dev.pulsecache.runtime.health;
 
-import dev.pulsecache.protocol.FailureDomain;
+import dev.pulsecache.protocol.policy.FailureDomain;
 
 /** How a gateway reaches a majority of the shards. */
 enum StoreReach {

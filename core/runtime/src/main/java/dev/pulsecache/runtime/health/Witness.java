@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.health;
 
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Peer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -3,9 +3,9 @@ package dev.pulsecache.runtime.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Criticality;
-import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Manager;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.PriorityQueue;

@@ -2,7 +2,7 @@ package dev.pulsecache.runtime.call;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 

@@ -3,9 +3,9 @@ package dev.pulsecache.runtime.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.ManualClock;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -3,9 +3,9 @@ package dev.pulsecache.runtime.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;

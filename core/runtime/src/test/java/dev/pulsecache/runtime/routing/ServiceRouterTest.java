@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.Address;
-import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.CacheManager;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;

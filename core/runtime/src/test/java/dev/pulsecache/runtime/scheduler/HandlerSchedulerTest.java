@@ -2,7 +2,7 @@ package dev.pulsecache.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.manager.Manager;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.PreemptibleTask;

@@ -3,8 +3,8 @@ package dev.pulsecache.postgres.barrier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.Batch;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.StoreAccess;
+import dev.pulsecache.postgres.store.WriteIntent;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +29,7 @@ final class BlockGroup {
   private final StoreAccess store;
   private final BlockResolver resolver;
   private final ScheduledExecutorService executor;
-  private final Block block;
+  private final WriteIntent block;
   private final long requestedAtNs;
   private final CompletableFuture<Boolean> closingLogged = new CompletableFuture<>();
 
@@ -51,7 +51,7 @@ final class BlockGroup {
       StoreAccess store,
       BlockResolver resolver,
       ScheduledExecutorService executor,
-      Block block,
+      WriteIntent block,
       long requestedAtNs) {
     this.store = store;
     this.resolver = resolver;

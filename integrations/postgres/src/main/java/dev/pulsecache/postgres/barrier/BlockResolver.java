@@ -3,9 +3,9 @@ package dev.pulsecache.postgres.barrier;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.postgres.store.StoreAccess;
+import dev.pulsecache.postgres.store.WriteIntent;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class BlockResolver {
 
   private final DataSource dataSource;
   private final StoreAccess store;
-  private Map<Block, Observation> observations = Map.of();
+  private Map<WriteIntent, Observation> observations = Map.of();
 
   public BlockResolver(DataSource dataSource, StoreAccess store) {
     this.dataSource = dataSource;
@@ -55,20 +55,20 @@ public final class BlockResolver {
 
   public void resolveBlocks(long sourceId) throws SQLException {
     // After an outage, writers get time to close their groups.
-    Map<Block, Observation> previous = observations;
+    Map<WriteIntent, Observation> previous = observations;
     observations = Map.of();
     if (store.isFailing()) {
       return;
     }
     StoreWriter reader = store.createStore(store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
-    List<Row<Block>> rows = reader.scan(Block.INDEX.getKey(sourceId));
+    List<Row<WriteIntent>> rows = reader.scan(WriteIntent.INDEX.getKey(sourceId));
     long nowNs = store.getMonotonicNs();
-    Map<Block, Observation> current = new HashMap<>();
-    for (Row<Block> row : rows) {
+    Map<WriteIntent, Observation> current = new HashMap<>();
+    for (Row<WriteIntent> row : rows) {
       current.put(row.value(), previous.getOrDefault(row.value(), new Observation(nowNs)));
     }
     observations = current;
-    for (Map.Entry<Block, Observation> entry : current.entrySet()) {
+    for (Map.Entry<WriteIntent, Observation> entry : current.entrySet()) {
       if (nowNs - entry.getValue().firstSeenNs < MIN_BLOCK_AGE_NS) {
         continue;
       }
@@ -80,7 +80,7 @@ public final class BlockResolver {
     }
   }
 
-  private boolean isFromOtherServer(Block block) throws SQLException {
+  private boolean isFromOtherServer(WriteIntent block) throws SQLException {
     return queryBoolean("to_regproc('pulse.get_start_id') IS NOT NULL")
         && queryBoolean(OTHER_SERVER_SQL, block.systemId());
   }
@@ -90,7 +90,7 @@ public final class BlockResolver {
    * applies while no result of it is cached, and {@code SourceRegistry} blocks it again if it
    * returns.
    */
-  private void deleteUnresolvedBlock(Block block) throws SQLException {
+  private void deleteUnresolvedBlock(WriteIntent block) throws SQLException {
     StoreWriter writer = store.createBackgroundStore();
     SourceRecord record = writer.get(SourceRecord.TABLE.getKey(block.sourceId())).orElse(null);
     if (record != null
@@ -102,11 +102,12 @@ public final class BlockResolver {
     }
   }
 
-  private boolean haveTransactionsEnded(Block block, Observation observation) throws SQLException {
-    if (block.systemId() == Block.NO_SERVER) {
+  private boolean haveTransactionsEnded(WriteIntent block, Observation observation)
+      throws SQLException {
+    if (block.systemId() == WriteIntent.NO_SERVER) {
       return true;
     }
-    if (block.transactionId() != Block.SHARED) {
+    if (block.transactionId() != WriteIntent.SHARED) {
       return hasEnded(block.systemId(), block.transactionId(), /* includesEarlier= */ false);
     }
     if (observation.transactionIdBound == 0) {
@@ -140,7 +141,7 @@ public final class BlockResolver {
   }
 
   /** Does not wait: if the deletion fails, a later scan repeats it. */
-  void deleteBlock(Block block) {
+  void deleteBlock(WriteIntent block) {
     var _ = store.createBackgroundStore().commitAsync(block.createDeletion());
   }
 }

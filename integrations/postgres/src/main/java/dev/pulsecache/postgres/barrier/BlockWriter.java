@@ -4,10 +4,10 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.postgres.CommitBarrier;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.postgres.store.SourceRegistry;
 import dev.pulsecache.postgres.store.StoreAccess;
+import dev.pulsecache.postgres.store.WriteIntent;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,8 +45,8 @@ public final class BlockWriter {
    * @param attachmentId identifies the cluster and the server, or is empty if that is unknown
    */
   public record Target(String attachmentId, long clusterId, long sourceId, long systemId) {
-    Block createBlock(long transactionId) {
-      return Block.create(sourceId, systemId, transactionId);
+    WriteIntent createBlock(long transactionId) {
+      return WriteIntent.create(sourceId, systemId, transactionId);
     }
   }
 
@@ -71,12 +71,12 @@ public final class BlockWriter {
 
   /** A block in the store, with a count of the reasons to keep it. */
   private final class HeldBlock {
-    final Block block;
+    final WriteIntent block;
     final long clusterId;
     final long requestedAtNs;
     final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    HeldBlock(Block block, long clusterId, long requestedAtNs) {
+    HeldBlock(WriteIntent block, long clusterId, long requestedAtNs) {
       this.block = block;
       this.clusterId = clusterId;
       this.requestedAtNs = requestedAtNs;
@@ -173,7 +173,7 @@ public final class BlockWriter {
     if (memberRelease != null) {
       return createBarrier(target, transaction, history, memberRelease);
     }
-    Block block = target.createBlock(isShared ? Block.SHARED : transaction.id());
+    WriteIntent block = target.createBlock(isShared ? WriteIntent.SHARED : transaction.id());
     insertBlock(block, transaction.keys(), deadlineNs);
     try {
       registry.checkCluster(target.sourceId, target.clusterId, deadlineNs);
@@ -192,12 +192,12 @@ public final class BlockWriter {
 
   /** Waits until no result that was derived from the database before this call is servable. */
   public void invalidateDatabase(long sourceId, long deadlineNs) {
-    Block block = Block.create(sourceId, Block.NO_SERVER, Block.SHARED);
-    insertBlock(block, List.of(Block.SCHEMA_KEY), deadlineNs);
+    WriteIntent block = WriteIntent.create(sourceId, WriteIntent.NO_SERVER, WriteIntent.SHARED);
+    insertBlock(block, List.of(WriteIntent.SCHEMA_KEY), deadlineNs);
     resolver.deleteBlock(block);
   }
 
-  private void insertBlock(Block block, List<Long> keys, long deadlineNs) {
+  private void insertBlock(WriteIntent block, List<Long> keys, long deadlineNs) {
     store.runBarrier(
         keys,
         () -> store.createStore(deadlineNs).commitAsync(block.addInsertion(new Batch(), keys)),

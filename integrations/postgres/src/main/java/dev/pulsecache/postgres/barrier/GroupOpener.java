@@ -3,9 +3,9 @@ package dev.pulsecache.postgres.barrier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.postgres.barrier.BlockWriter.Target;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.SourceRegistry;
 import dev.pulsecache.postgres.store.StoreAccess;
+import dev.pulsecache.postgres.store.WriteIntent;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ final class GroupOpener {
   }
 
   private void openGroup(Target target, long nowNs) {
-    Block block = target.createBlock(Block.SHARED);
+    WriteIntent block = target.createBlock(WriteIntent.SHARED);
     var group = new BlockGroup(store, resolver, executor, block, nowNs);
     store.commitInBackground(
         block.createGroupOpening(),

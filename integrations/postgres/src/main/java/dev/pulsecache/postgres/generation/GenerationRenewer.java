@@ -3,8 +3,8 @@ package dev.pulsecache.postgres.generation;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.postgres.SqlFunction;
 import dev.pulsecache.postgres.jdbc.Connections;
-import dev.pulsecache.postgres.store.Block;
 import dev.pulsecache.postgres.store.StoreAccess;
+import dev.pulsecache.postgres.store.WriteIntent;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -213,7 +213,7 @@ public final class GenerationRenewer {
       return List.of();
     }
     Set<Long> blockedIds =
-        store.createStore(getDeadlineNs()).scan(Block.INDEX.getKey(sourceId)).stream()
+        store.createStore(getDeadlineNs()).scan(WriteIntent.INDEX.getKey(sourceId)).stream()
             .map(row -> row.value().transactionId() & 0xFFFF_FFFFL)
             .collect(Collectors.toSet());
     return ids.stream().map(Long::valueOf).filter(id -> !blockedIds.contains(id)).toList();

@@ -25,7 +25,7 @@ public final class SourceRegistry {
   /**
    * Makes the store's record name {@code serverId}, and returns this cluster's id.
    *
-   * @param startId the {@link Block#systemId} of that server
+   * @param startId the {@link WriteIntent#systemId} of that server
    * @param boundClusterId the id that the database holds, or 0. It decides only whether the last
    *     answer may be reused.
    */
@@ -55,12 +55,12 @@ public final class SourceRegistry {
    * transactions end.
    */
   private boolean commitRegistration(StoreWriter writer, Batch batch, long sourceId, long startId) {
-    Key<Block> key = Block.UNRESOLVED.getKey(sourceId, startId);
-    Block unresolved = store.runCall(() -> writer.getAsync(key)).orElse(null);
+    Key<WriteIntent> key = WriteIntent.UNRESOLVED.getKey(sourceId, startId);
+    WriteIntent unresolved = store.runCall(() -> writer.getAsync(key)).orElse(null);
     batch.expect(key, unresolved);
     if (unresolved != null) {
-      Block.create(sourceId, startId, Block.SHARED)
-          .addInsertion(batch.delete(key), List.of(Block.SCHEMA_KEY));
+      WriteIntent.create(sourceId, startId, WriteIntent.SHARED)
+          .addInsertion(batch.delete(key), List.of(WriteIntent.SCHEMA_KEY));
     }
     return store.runCall(() -> writer.commitAsync(batch));
   }

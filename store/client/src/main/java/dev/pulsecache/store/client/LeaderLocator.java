@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.transport.IoLoop;

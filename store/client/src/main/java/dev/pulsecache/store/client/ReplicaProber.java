@@ -1,8 +1,8 @@
 package dev.pulsecache.store.client;
 
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.store.client.LeaderLocator.Target;

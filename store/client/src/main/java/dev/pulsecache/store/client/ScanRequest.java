@@ -1,6 +1,6 @@
 package dev.pulsecache.store.client;
 
-import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.origin.KeyRange;
 import dev.pulsecache.transport.FieldCodec;
 
 /**

@@ -8,7 +8,7 @@ import dev.pulsecache.api.Page;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.Table;
-import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.origin.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;

@@ -2,7 +2,7 @@ package dev.pulsecache.store.client;
 
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.ClusterVersion;
-import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.origin.KeyRange;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.pulsecache.store.client;
 
 import dev.pulsecache.protocol.LeaseSettings;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Route.DeferredCall;
 import dev.pulsecache.transport.LinkSettings;

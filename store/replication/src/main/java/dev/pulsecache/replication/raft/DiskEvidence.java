@@ -74,7 +74,7 @@ record DiskEvidence(
    * that was made since the last start, and so has the current start ids.
    */
   long getWitnessedIndex() {
-    Registration.State own = local.registration();
+    IncarnationHandshake.State own = local.registration();
     return peers.stream()
         .filter(peer -> peer.registration().knowsDataOf(own))
         .filter(peer -> !own.knowsSuccessorOf(peer.registration()))
@@ -85,8 +85,9 @@ record DiskEvidence(
 
   /** Decides whether the data belongs to the group's history, however much of its end it lacks. */
   private Verdict checkLineage() {
-    Registration.State own = local.registration();
-    List<Registration.State> states = peers.stream().map(ReplicaStatus::registration).toList();
+    IncarnationHandshake.State own = local.registration();
+    List<IncarnationHandshake.State> states =
+        peers.stream().map(ReplicaStatus::registration).toList();
     if (local.lastEntry().index() == 0) {
       return Verdict.CURRENT;
     }
@@ -101,7 +102,7 @@ record DiskEvidence(
       // Every peer is empty, or has the data of a release without start ids.
       return local.logTail().compareWith(peers.stream().map(ReplicaStatus::logTail).toList());
     }
-    for (Registration.State peer : states) {
+    for (IncarnationHandshake.State peer : states) {
       if (peer.knowsSuccessorOf(own)
           && (own.knowsDataOf(peer)
               || states.stream().anyMatch(other -> other.knowsDataOf(peer)))) {

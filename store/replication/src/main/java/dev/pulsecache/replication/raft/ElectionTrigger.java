@@ -97,7 +97,7 @@ final class ElectionTrigger {
   }
 
   /** Starts an election that the leader does not prevent, as at the end of a transfer. */
-  void challengeLeader() {
+  void forceElection() {
     RaftNodeImpl raft = node.get();
     if (raft.state().role() == RaftRole.FOLLOWER) {
       logger.warn("{} starts an election: the leader's link address is unreachable", localId);

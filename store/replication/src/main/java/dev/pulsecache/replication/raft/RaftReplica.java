@@ -252,8 +252,8 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
-  public void challengeLeader() {
-    loop.executeBeforeFlush(() -> runner.runTask(transport::challengeLeader));
+  public void forceElection() {
+    loop.executeBeforeFlush(() -> runner.runTask(transport::forceElection));
   }
 
   @Override

@@ -157,9 +157,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     return getSendState(peerId).refusesTransfer;
   }
 
-  void challengeLeader() {
+  void forceElection() {
     if (gate.isRecovered() && lag.isCaughtUp()) {
-      elections.challengeLeader();
+      elections.forceElection();
     }
   }
 
@@ -234,8 +234,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public @Nullable UUID getStartId() {
-    Registration.State state = gate.getRegistration().getState();
-    return state.phase() == Registration.Phase.REGISTERED ? state.getStartId() : null;
+    IncarnationHandshake.State state = gate.getRegistration().getState();
+    return state.phase() == IncarnationHandshake.Phase.REGISTERED ? state.getStartId() : null;
   }
 
   @Override

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * of a {@linkplain DiskEvidence#findQuorum quorum} in rounds, and sends no Raft message meanwhile.
  *
  * <ol>
- *   <li>After the {@link Registration}, the quorum has discarded the previous process's connection,
- *       votes and acknowledgements. Any other peer does so before it receives another message from
- *       a member of the quorum. A majority that counts the previous process has therefore been
- *       formed by now, and a member of the quorum has its term and its entries.
+ *   <li>After the {@link IncarnationHandshake}, the quorum has discarded the previous process's
+ *       connection, votes and acknowledgements. Any other peer does so before it receives another
+ *       message from a member of the quorum. A majority that counts the previous process has
+ *       therefore been formed by now, and a member of the quorum has its term and its entries.
  *   <li>Any later round yields a {@link Bound}. The highest term is at least that of every lost
  *       vote that counted. A log that is not before the most advanced log contains every committed
  *       entry.

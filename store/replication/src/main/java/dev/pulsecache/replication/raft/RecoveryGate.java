@@ -60,7 +60,7 @@ final class RecoveryGate {
   private final Recovery recovery;
   private final SyncRecord.Comparison syncRecord;
   private final boolean keepsProof;
-  private final Registration registration;
+  private final IncarnationHandshake registration;
   private final TaskRunner.Task dataReset;
   private List<String> peerIds;
   private @Nullable LogTail logTail;
@@ -121,7 +121,8 @@ final class RecoveryGate {
     keepsProof = recordFile != null;
     hasProof = syncRecord == SyncRecord.Comparison.CONSISTENT && storage.wasProvenAtStart();
     registration =
-        new Registration(localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
+        new IncarnationHandshake(
+            localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
     quarantined = directory.hasQuarantinedFiles();
   }
@@ -135,7 +136,7 @@ final class RecoveryGate {
     return recovery.getRecoveryEpoch();
   }
 
-  Registration getRegistration() {
+  IncarnationHandshake getRegistration() {
     return registration;
   }
 
@@ -363,8 +364,8 @@ final class RecoveryGate {
   }
 
   private void finishRound() throws IOException {
-    Registration.Phase previousPhase = registration.getPhase();
-    if (previousPhase == Registration.Phase.UNVERIFIED) {
+    IncarnationHandshake.Phase previousPhase = registration.getPhase();
+    if (previousPhase == IncarnationHandshake.Phase.UNVERIFIED) {
       verifyLocalData(collectEvidence());
     }
     List<ReplicaStatus> quorum = findQuorum();
@@ -389,11 +390,12 @@ final class RecoveryGate {
   }
 
   private void evaluateRound(List<ReplicaStatus> peers) throws IOException {
-    List<Registration.State> states = peers.stream().map(ReplicaStatus::registration).toList();
+    List<IncarnationHandshake.State> states =
+        peers.stream().map(ReplicaStatus::registration).toList();
     unverifiedIds =
         Stream.concat(states.stream(), Stream.of(registration.getState()))
-            .filter(state -> state.phase() == Registration.Phase.UNVERIFIED)
-            .map(Registration.State::memberId)
+            .filter(state -> state.phase() == IncarnationHandshake.Phase.UNVERIFIED)
+            .map(IncarnationHandshake.State::memberId)
             .toList();
     if (!unverifiedIds.isEmpty()) {
       return;
@@ -404,7 +406,8 @@ final class RecoveryGate {
       return;
     }
     unregisteredIds = registration.listUnregisteredIds(states);
-    if (registration.getPhase() == Registration.Phase.REGISTERED && unregisteredIds.isEmpty()) {
+    if (registration.getPhase() == IncarnationHandshake.Phase.REGISTERED
+        && unregisteredIds.isEmpty()) {
       recovery.updateBound(getLocalStatus(), peers);
     }
     StartIds previousIds = directory.getStartIds();
@@ -487,7 +490,7 @@ final class RecoveryGate {
   private ReplicaStatus getLocalStatus() {
     boolean isSuspect =
         syncRecord != SyncRecord.Comparison.CONSISTENT
-            && registration.getPhase() == Registration.Phase.UNVERIFIED;
+            && registration.getPhase() == IncarnationHandshake.Phase.UNVERIFIED;
     return new ReplicaStatus(
         node.get().state().term(),
         getLastEntry(),

@@ -29,7 +29,7 @@ record ReplicaStatus(
     boolean recovered,
     long recoveryEpoch,
     String members,
-    Registration.State registration,
+    IncarnationHandshake.State registration,
     Creation creation,
     LogTail logTail,
     PeerIndexes peerIndexes,
@@ -70,9 +70,9 @@ record ReplicaStatus(
         input.readBoolean(),
         input.readLong(),
         readText(input),
-        new Registration.State(
+        new IncarnationHandshake.State(
             senderId,
-            Registration.Phase.valueOf(readText(input)),
+            IncarnationHandshake.Phase.valueOf(readText(input)),
             StartIds.parseLines(readText(input))),
         Creation.valueOf(readText(input)),
         LogTail.decode(input),
@@ -82,7 +82,7 @@ record ReplicaStatus(
   }
 
   boolean isVerified() {
-    return registration.phase() != Registration.Phase.UNVERIFIED;
+    return registration.phase() != IncarnationHandshake.Phase.UNVERIFIED;
   }
 
   /** Returns whether the replica is known to have every committed entry that it acknowledged. */

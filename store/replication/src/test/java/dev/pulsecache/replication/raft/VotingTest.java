@@ -228,8 +228,8 @@ class VotingTest {
                   true,
                   0,
                   network.formatMembers(),
-                  new Registration.State(
-                      settings.localId(), Registration.Phase.REGISTERED, startIds),
+                  new IncarnationHandshake.State(
+                      settings.localId(), IncarnationHandshake.Phase.REGISTERED, startIds),
                   ReplicaStatus.Creation.REFUSED,
                   LogTail.EMPTY,
                   PeerIndexes.EMPTY,

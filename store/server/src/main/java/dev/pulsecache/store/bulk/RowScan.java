@@ -3,7 +3,7 @@ package dev.pulsecache.store.bulk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.origin.KeyRange;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.ScanAnswer;
 import dev.pulsecache.store.client.ShardClient;

@@ -1,8 +1,8 @@
 package dev.pulsecache.store.read;
 
-import dev.pulsecache.protocol.KeyRange;
-import dev.pulsecache.protocol.RangeRead;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.origin.KeyRange;
+import dev.pulsecache.protocol.origin.RangeRead;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.KeyValue;

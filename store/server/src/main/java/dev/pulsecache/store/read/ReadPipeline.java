@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.HeapShare;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.GrantorLink;
-import dev.pulsecache.protocol.OriginManager;
-import dev.pulsecache.protocol.OriginRead;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.manager.GrantorLink;
+import dev.pulsecache.protocol.manager.OriginManager;
+import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.protocol.origin.OriginRead;
 import dev.pulsecache.runtime.InitialValueFunction;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.ResponsePacer;

@@ -1,6 +1,6 @@
 package dev.pulsecache.store.state;
 
-import dev.pulsecache.protocol.OriginRecord;
+import dev.pulsecache.protocol.origin.OriginRecord;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;
 import io.netty.buffer.ByteBuf;

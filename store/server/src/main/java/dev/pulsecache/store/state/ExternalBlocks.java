@@ -1,8 +1,8 @@
 package dev.pulsecache.store.state;
 
-import dev.pulsecache.protocol.OriginManager;
-import dev.pulsecache.protocol.OriginState;
-import dev.pulsecache.protocol.WriteBarrier;
+import dev.pulsecache.protocol.manager.OriginManager;
+import dev.pulsecache.protocol.manager.WriteBarrier;
+import dev.pulsecache.protocol.origin.OriginState;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;

@@ -1,7 +1,7 @@
 package dev.pulsecache.store.state;
 
-import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.protocol.StorePosition;
+import dev.pulsecache.protocol.origin.OriginRecord;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.config.HeapShare;
-import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.origin.KeyRange;
 import dev.pulsecache.store.client.KeyValue;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package dev.pulsecache.store.state;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.origin.KeyRange;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.PartitionRange;

@@ -1,6 +1,6 @@
 package dev.pulsecache.store.state;
 
-import dev.pulsecache.protocol.OriginState;
+import dev.pulsecache.protocol.origin.OriginState;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;

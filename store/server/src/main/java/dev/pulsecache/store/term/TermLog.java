@@ -1,8 +1,8 @@
 package dev.pulsecache.store.term;
 
-import dev.pulsecache.protocol.OriginLog;
-import dev.pulsecache.protocol.OriginRecord;
-import dev.pulsecache.protocol.OriginState;
+import dev.pulsecache.protocol.origin.OriginLog;
+import dev.pulsecache.protocol.origin.OriginRecord;
+import dev.pulsecache.protocol.origin.OriginState;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.store.state.Command;
 import dev.pulsecache.store.state.LogEntry;

@@ -9,9 +9,9 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.NodeOptions;
-import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.store.client.StoreClient;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +62,7 @@ public final class LeaderWarmUp {
   }
 
   static void runTerms(WarmUpCluster cluster, int termCount) throws InterruptedException {
-    cluster.client().addEndpoint(new Registration<>(READ_PAGE, LeaderWarmUp::readPage));
+    cluster.client().addEndpoint(new EndpointBinding<>(READ_PAGE, LeaderWarmUp::readPage));
     for (int term = 0; term < termCount; term++) {
       cluster.log().startNextTerm().join();
       for (int page = 0; page < PAGE_COUNT; page++) {

@@ -9,7 +9,7 @@ import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.runtime.NodeOptions;
-import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.handler.EndpointBinding;
 
 /**
  * Links the code of writes, probes, revocations and a failover before a service instance serves.
@@ -37,9 +37,9 @@ public final class WriteWarmUp {
   }
 
   static void runTerms(WarmUpCluster cluster) {
-    cluster.client().addEndpoint(new Registration<>(READ_ROW, WriteWarmUp::readRow, true));
-    cluster.client().addEndpoint(new Registration<>(READ_PAGE, WriteWarmUp::readPage));
-    cluster.client().addEndpoint(new Registration<>(INCREMENT_ROW, WriteWarmUp::incrementRow));
+    cluster.client().addEndpoint(new EndpointBinding<>(READ_ROW, WriteWarmUp::readRow, true));
+    cluster.client().addEndpoint(new EndpointBinding<>(READ_PAGE, WriteWarmUp::readPage));
+    cluster.client().addEndpoint(new EndpointBinding<>(INCREMENT_ROW, WriteWarmUp::incrementRow));
     for (int term = 0; term < TERM_COUNT; term++) {
       cluster.log().startNextTerm().join();
       for (int page = 0; page < ROW_COUNT; page++) {

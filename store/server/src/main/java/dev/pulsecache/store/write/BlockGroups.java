@@ -1,9 +1,9 @@
 package dev.pulsecache.store.write;
 
-import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UnloggedBarriers;
-import dev.pulsecache.protocol.WriteBarrier;
+import dev.pulsecache.protocol.manager.OriginManager;
+import dev.pulsecache.protocol.manager.WriteBarrier;
+import dev.pulsecache.protocol.origin.UnloggedBarriers;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;

@@ -3,10 +3,10 @@ package dev.pulsecache.store.write;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.pulsecache.protocol.OriginManager;
-import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.WriteBarrier;
+import dev.pulsecache.protocol.manager.OriginManager;
+import dev.pulsecache.protocol.manager.WriteBarrier;
+import dev.pulsecache.protocol.origin.OriginRead;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;

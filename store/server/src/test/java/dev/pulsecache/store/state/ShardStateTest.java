@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.protocol.ClusterVersion;
-import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.StorePosition;
+import dev.pulsecache.protocol.origin.OriginRecord;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.store.TestApplication;

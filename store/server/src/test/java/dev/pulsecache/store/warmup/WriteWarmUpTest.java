@@ -2,7 +2,7 @@ package dev.pulsecache.store.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.manager.ManagerStats;
 import dev.pulsecache.runtime.NodeOptions;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,6 @@
 package dev.pulsecache.simulator.model;
 
-import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.manager.Outcome;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,0 +1,87 @@
+package dev.pulsecache.protocol.manager;
+
+import dev.pulsecache.protocol.Expiry;
+import java.util.Arrays;
+
+/** R16: moves the dependents of an entry to a later response that has the same content. */
+final class EntryReplacer {
+  private final CacheManager manager;
+  private final Holder holder;
+
+  EntryReplacer(CacheManager manager, Holder holder) {
+    this.manager = manager;
+    this.holder = holder;
+  }
+
+  /**
+   * Releases {@code old}, after moving its dependents to {@code response} if that is equivalent.
+   * Does nothing if either is unusable. Returns false if it must be called again later.
+   */
+  boolean tryReplace(CachedResponse old, CachedResponse response) {
+    if (!isReplaceable(old) || !response.isActive()) {
+      return true;
+    }
+    if (isEquivalent(old, response)) {
+      // A lapsed entry is suspended first, so that audits learn that its value may have differed.
+      if (hasLapsed(old) || manager.isClearing() || !coversDependents(response)) {
+        return false;
+      }
+      moveDependents(old.slot, response);
+    }
+    releaseEntry(old.slot);
+    return true;
+  }
+
+  /** Returns whether {@code entry} is valid or kept. */
+  boolean isReplaceable(CachedResponse entry) {
+    return entry.isValid()
+        || (entry.isAllocated() && holder.entries.getState(entry.slot) == EntryState.KEPT);
+  }
+
+  /** Returns whether the lease of {@code entry} has passed although it is not suspended. */
+  private boolean hasLapsed(CachedResponse entry) {
+    return entry.isValid()
+        ? entry.isActive() && !entry.isValidUnderLease(manager.clock)
+        : !holder.entries.isSuspended(entry.slot)
+            && manager.clock.getMonotonicNs() >= entry.deadlinesNs.get(entry.height);
+  }
+
+  private boolean isEquivalent(CachedResponse old, CachedResponse response) {
+    long addedEdgeCount =
+        (long) holder.entries.get(old.slot, Holder.EDGE_COUNT) * response.guards.length;
+    return holder.hasContent(old.slot, response)
+        && response.height <= old.height
+        && Expiry.isNoEarlier(response.expiry, old.expiry)
+        && manager.budget.hasDependencyCapacity(addedEdgeCount * EdgeTable.RECORD_BYTES);
+  }
+
+  private boolean coversDependents(CachedResponse response) {
+    HolderLease lease = holder.getLink(response.slot).lease;
+    return lease.coversAllLimits(response.height)
+        && Arrays.stream(response.guards).allMatch(guard -> lease.coversAllLimits(guard.height));
+  }
+
+  /** A dependent that is already revoked stays with the old entry, which waits for it (R3). */
+  private void moveDependents(int entry, CachedResponse response) {
+    holder.visitLiveDependents(
+        entry,
+        edge -> {
+          int result = holder.edges.get(edge, EdgeTable.RESULT);
+          holder.edges.move(edge, response.slot);
+          for (CachedResponse guard : response.guards) {
+            holder.edges.add(result, guard.slot);
+          }
+          manager.grantor.countAddedEdges(result, response.guards.length);
+          manager.grantor.updateSuspension(result);
+        });
+    holder.migratedEntryCount++;
+  }
+
+  void releaseEntry(int entry) {
+    // At once, so that no save adds a dependent before the task runs.
+    holder.entries.transitionTo(entry, EntryState.RELEASING);
+    holder
+        .getLink(entry)
+        .scheduleRevocation(new long[] {holder.getGrantId(entry)}, RevocationTask.Mode.RELEASE);
+  }
+}

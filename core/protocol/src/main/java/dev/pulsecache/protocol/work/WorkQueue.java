@@ -1,0 +1,73 @@
+package dev.pulsecache.protocol.work;
+
+import java.util.ArrayDeque;
+import java.util.function.IntConsumer;
+
+/**
+ * Work that is done in slices. Tasks take turns, so a large fan-out does not delay a small one, and
+ * the next level starts on the first slice while this one continues.
+ */
+public final class WorkQueue {
+  public interface Task {
+    /** Returns the steps taken. A task that takes fewer than {@code stepLimit} is finished. */
+    int run(int stepLimit);
+  }
+
+  private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+
+  public boolean isEmpty() {
+    return tasks.isEmpty();
+  }
+
+  public void add(Task task) {
+    tasks.add(task);
+  }
+
+  /**
+   * Adds an action that cannot be split, and counts as {@code stepCount} steps. Such actions run in
+   * order.
+   */
+  public void addAction(int stepCount, Runnable action) {
+    add(
+        new Task() {
+          private boolean hasRun;
+
+          @Override
+          public int run(int stepLimit) {
+            if (hasRun) {
+              return 0;
+            }
+            hasRun = true;
+            action.run();
+            return Math.min(stepCount, stepLimit);
+          }
+        });
+  }
+
+  /** Returns a task that passes each slot below {@code slotLimit} to {@code visitor}. */
+  public static Task createScan(int slotLimit, IntConsumer visitor) {
+    return new Task() {
+      private int nextSlot;
+
+      @Override
+      public int run(int stepLimit) {
+        int stepCount = Math.min(stepLimit, slotLimit - nextSlot);
+        for (int step = 0; step < stepCount; step++) {
+          visitor.accept(nextSlot++);
+        }
+        return stepCount;
+      }
+    };
+  }
+
+  public void runSlice(int stepLimit) {
+    int remainingSteps = stepLimit;
+    while (remainingSteps > 0 && !tasks.isEmpty()) {
+      remainingSteps -= tasks.element().run(remainingSteps);
+      Task task = tasks.remove();
+      if (remainingSteps <= 0) {
+        tasks.add(task);
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.pulsecache.protocol.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.protocol.policy.FailureDomain.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FailureDomainTest {
+  private static final long SLOW_TRANSIT_NS = 200_000_000;
+
+  private final List<Integer> probedIndexes = new ArrayList<>();
+  private List<FailureDomain> domains;
+  private long nowNs;
+
+  private void createDomains(Kind kind, int count) {
+    domains =
+        IntStream.range(0, count)
+            .mapToObj(index -> new FailureDomain(kind, () -> probedIndexes.add(index)))
+            .toList();
+    domains.forEach(domain -> domain.setSiblings(domains));
+  }
+
+  @Test
+  void instanceIsEjectedOnlyWhileItStaysSlow() {
+    createDomains(Kind.INSTANCE, 8);
+
+    assertThat(recordTransits(3000, Set.of(0))).isEmpty();
+    assertThat(recordTransits(2000, Set.of(0))).containsExactly(0);
+    assertThat(recordTransits(1000, Set.of())).isEmpty();
+  }
+
+  @Test
+  void aThirdOfTheInstancesMayBeEjected() {
+    createDomains(Kind.INSTANCE, 9);
+
+    assertThat(recordTransits(5000, Set.of(0, 3, 6))).containsExactly(0, 3, 6);
+  }
+
+  @Test
+  void moreThanAThirdOfTheInstancesAreNotEjected() {
+    createDomains(Kind.INSTANCE, 8);
+
+    assertThat(recordTransits(10_000, Set.of(0, 1, 2))).isEmpty();
+  }
+
+  @Test
+  void ejectedInstanceCountsAsSlow() {
+    createDomains(Kind.INSTANCE, 8);
+    recordTransits(20_000, Set.of(0, 1));
+
+    assertThat(recordTransits(20_000, Set.of(0, 1, 2))).containsExactly(0, 1);
+  }
+
+  @Test
+  void slowZoneIsImpairedWithinHalfASecond() {
+    createDomains(Kind.ZONE, 3);
+
+    assertThat(recordTransits(400, Set.of(1))).containsExactly(1);
+    assertThat(recordTransits(200, Set.of())).isEmpty();
+    assertThat(domains.get(1).getOutageEndNs()).isEqualTo(Long.MIN_VALUE);
+
+    recordTransits(3000, Set.of(1));
+    long endNs = nowNs;
+    recordTransits(200, Set.of());
+    assertThat(domains.get(1).getOutageEndNs()).isEqualTo(endNs);
+  }
+
+  @Test
+  void callerThatIsCutOffImpairsNoZone() {
+    createDomains(Kind.ZONE, 3);
+
+    assertThat(recordTransits(5000, Set.of(1, 2))).isEmpty();
+  }
+
+  @Test
+  void oneSlowProcessDoesNotImpairItsZone() {
+    createDomains(Kind.ZONE, 3);
+
+    for (; nowNs < 3_000_000_000L; nowNs += SLOW_TRANSIT_NS) {
+      domains.get(0).recordRoundTrip("fast", 0, nowNs);
+      domains.get(1).recordRoundTrip("slow", SLOW_TRANSIT_NS, nowNs);
+      assertThat(domains.get(1).tryImpair(nowNs)).isFalse();
+    }
+    assertThat(probedIndexes).containsExactly(1);
+  }
+
+  @Test
+  void zoneIsComparedWithAProbeIfNoOtherGetsCalls() {
+    createDomains(Kind.ZONE, 3);
+    domains.get(1).recordDelay("first", nowNs, nowNs);
+    domains.get(1).recordDelay("second", nowNs, nowNs);
+    nowNs += SLOW_TRANSIT_NS;
+
+    assertThat(domains.get(1).tryImpair(nowNs)).isFalse();
+    assertThat(probedIndexes).containsExactly(1, 2);
+    domains.get(2).recordRoundTrip("probed", 0, nowNs);
+    assertThat(domains.get(1).tryImpair(nowNs)).isTrue();
+  }
+
+  /** Returns the indexes of the domains that are impaired afterwards. */
+  private List<Integer> recordTransits(int durationMs, Set<Integer> slowIndexes) {
+    for (long endNs = nowNs + durationMs * 1_000_000L; nowNs < endNs; nowNs += SLOW_TRANSIT_NS) {
+      for (int index = 0; index < domains.size(); index++) {
+        long transitNs = slowIndexes.contains(index) ? SLOW_TRANSIT_NS : 0;
+        domains.get(index).recordRoundTrip("process-" + nowNs, transitNs, nowNs);
+      }
+      domains.forEach(domain -> domain.tryImpair(nowNs));
+    }
+    return IntStream.range(0, domains.size())
+        .filter(index -> domains.get(index).isImpaired())
+        .boxed()
+        .toList();
+  }
+}
