@@ -1,6 +1,7 @@
 package dev.pulsecache.inmemory;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.transport.IoLoop;
@@ -27,6 +28,7 @@ final class InMemoryLink implements Link {
   private @Nullable InMemoryLink remote;
 
   private @Nullable TcpStream stream;
+  private @Nullable PacketCounter packets;
 
   /** The frames of the next write. */
   private @Nullable List<Frame> output;
@@ -152,11 +154,26 @@ final class InMemoryLink implements Link {
       transport.getStatistics().recordWrite(0);
       process.writeObserver.recordWrite(receiver.process, frames);
       chargeFrames(frames);
-      sendToRemote(() -> receiver.receiveFrames(frames));
+      String content = describeFrames(frames);
+      requireNonNull(packets).recordWrite(content);
+      sendToRemote(() -> receiver.receiveFrames(frames, content));
     }
   }
 
-  private void receiveFrames(List<Frame> frames) {
+  private static String describeFrames(List<Frame> frames) {
+    return frames.size() == 1
+        ? getTypeName(frames.getFirst())
+        : frames.stream().map(InMemoryLink::getTypeName).distinct().sorted().collect(joining("+"));
+  }
+
+  private static String getTypeName(Frame frame) {
+    return frame instanceof Frame.Response ? "Response" : frame.getClass().getSimpleName();
+  }
+
+  private void receiveFrames(List<Frame> frames, String content) {
+    if (packets != null) {
+      packets.recordRead(content);
+    }
     chargeFrames(frames);
     try {
       for (int index = 0; index < frames.size() && isOpen; index++) {
@@ -198,6 +215,7 @@ final class InMemoryLink implements Link {
   private void setRemote(InMemoryLink otherEnd) {
     remote = otherEnd;
     stream = new TcpStream(process, otherEnd.process);
+    packets = new PacketCounter(process, otherEnd.process);
   }
 
   private void sendToRemote(Runnable task) {

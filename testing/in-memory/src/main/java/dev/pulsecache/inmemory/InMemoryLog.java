@@ -59,6 +59,7 @@ final class InMemoryLog implements ReplicatedLog {
   private final Map<String, InMemoryLog> replicasById;
 
   private final Map<InMemoryLog, TcpStream> streamsByPeer = new HashMap<>();
+  private final Map<InMemoryLog, PacketCounter> packetCountersByPeer = new HashMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   // These survive a restart.
@@ -120,9 +121,10 @@ final class InMemoryLog implements ReplicatedLog {
     for (String peerId : peerIds) {
       sendMessage(
           peerId,
+          "Ping",
           peer -> {
             boolean isRefuser = peer.refusesTransfer;
-            peer.sendResponse(this, () -> handlePong(peerId, tick, isRefuser));
+            peer.sendResponse(this, "Pong", () -> handlePong(peerId, tick, isRefuser));
           });
     }
     if (leadership != null && policy.shouldStepDown()) {
@@ -153,7 +155,7 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   /** Runs {@code handler} on the peer's loop, after the peer has adopted this replica's term. */
-  private void sendMessage(String peerId, Consumer<InMemoryLog> handler) {
+  private void sendMessage(String peerId, String type, Consumer<InMemoryLog> handler) {
     InMemoryLog peer = replicasById.get(peerId);
     if (peer == null) {
       return;
@@ -161,12 +163,14 @@ final class InMemoryLog implements ReplicatedLog {
     long senderTerm = term;
     long messageNs = process.simulation.costs.frameNs();
     process.consumeCpu(messageNs);
+    getPacketCounter(peer).recordWrite(type);
     streamsByPeer
         .computeIfAbsent(peer, _ -> new TcpStream(process, peer.process))
         .write(
             () -> {
               if (!peer.termination.isDone()) {
                 peer.process.consumeCpu(messageNs);
+                peer.getPacketCounter(this).recordRead(type);
                 peer.policy.recordMessage(id);
                 peer.adoptTerm(senderTerm);
                 handler.accept(peer);
@@ -174,10 +178,16 @@ final class InMemoryLog implements ReplicatedLog {
             });
   }
 
+  private PacketCounter getPacketCounter(InMemoryLog peer) {
+    return packetCountersByPeer.computeIfAbsent(
+        peer, _ -> new PacketCounter(process, peer.process));
+  }
+
   /** Answers one life of a peer. */
-  private void sendResponse(InMemoryLog requester, Runnable handler) {
+  private void sendResponse(InMemoryLog requester, String type, Runnable handler) {
     sendMessage(
         requester.id,
+        type,
         receiver -> {
           if (receiver.equals(requester)) {
             handler.run();
@@ -227,11 +237,13 @@ final class InMemoryLog implements ReplicatedLog {
     for (String peerId : peerIds) {
       sendMessage(
           peerId,
+          "VoteRequest",
           peer -> {
             boolean isGranted = peer.handleVoteRequest(type, id, candidateTerm, candidateLog);
             long silenceNs = peer.silence.getLocalSilenceNs();
             peer.sendResponse(
                 this,
+                "VoteResponse",
                 () -> {
                   if (isGranted && started.equals(ballot)) {
                     silence.recordVote(silenceNs);
@@ -301,9 +313,10 @@ final class InMemoryLog implements ReplicatedLog {
     long commitIndex = appliedEntry.index;
     sendMessage(
         followerId,
+        "AppendRequest",
         follower -> {
           boolean isAccepted = follower.handleAppendRequest(id, leaderTerm, leaderLog, commitIndex);
-          follower.sendResponse(this, isAccepted ? onAccepted : () -> {});
+          follower.sendResponse(this, "AppendResponse", isAccepted ? onAccepted : () -> {});
         });
   }
 
@@ -391,6 +404,7 @@ final class InMemoryLog implements ReplicatedLog {
               sendAppendRequest(memberId, () -> {});
               sendMessage(
                   memberId,
+                  "TimeoutNow",
                   successor -> {
                     if (successor.term == leaderTerm) {
                       successor.startBallot(BallotType.VOTE);

@@ -33,6 +33,7 @@ public final class InMemoryProcess implements Clock, TransportFactory {
   final SimulatedLoop loop;
   final List<InMemoryTransport> transports = new ArrayList<>();
   WriteObserver writeObserver = (_, _) -> {};
+  PacketObserver packetObserver = (_, _, _) -> {};
   long requestCpuNs;
 
   private final String id;
@@ -191,6 +192,10 @@ public final class InMemoryProcess implements Clock, TransportFactory {
 
   public void setWriteObserver(WriteObserver observer) {
     writeObserver = observer;
+  }
+
+  public void setPacketObserver(PacketObserver observer) {
+    packetObserver = observer;
   }
 
   /** Returns the peer of each established link that this process opened. */

@@ -42,6 +42,7 @@ final class Node implements HandlerEnvironment {
     this.traffic = new TrafficCounters(this, cluster);
     this.serviceIndex = cluster.serviceNames.indexOf(getServiceName());
     process.setWriteObserver(traffic);
+    process.setPacketObserver(traffic);
   }
 
   String getServiceName() {

@@ -16,6 +16,9 @@ final class Period {
   /** The writes to other hosts, by the same edges. */
   final Map<String, Long> packetCountsByEdge = new TreeMap<>();
 
+  /** The packets between hosts, with pure TCP acknowledgements and without HTTP. */
+  final Map<String, Long> packetCountsByKind = new HashMap<>();
+
   /** By "calling service -> endpoint". */
   final Map<String, Long> callCountsByEdge = new TreeMap<>();
 
@@ -87,6 +90,8 @@ final class Period {
     String prefix = node.getServiceName() + " -> ";
     traffic.callCountsByEndpoint.forEach(
         (endpoint, count) -> callCountsByEdge.merge(prefix + endpoint, count, Long::sum));
+    traffic.packetCountsByKind.forEach(
+        (kind, count) -> packetCountsByKind.merge(kind.toString(), count, Long::sum));
     traffic.addFrameCounts(frameCountsByType, frameCountsByEdge);
     traffic.addPacketCounts(packetCountsByEdge);
   }

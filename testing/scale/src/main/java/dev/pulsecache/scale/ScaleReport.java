@@ -44,6 +44,7 @@ record ScaleReport(
       Map<String, Double> framesPerRequestByEdge,
       Map<String, Double> remoteCallsPerRequestByEdge,
       Map<String, Double> writesBetweenHostsPerRequestByEdge,
+      Map<String, Double> packetsPerRequestByKind,
       Map<String, Long> linkCountByEdge,
       Map<String, ServiceUsage.Totals> usageByService,
       Map<String, Double> evictionsPerRequestByService,
@@ -59,6 +60,7 @@ record ScaleReport(
           sortDescending(period.frameCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.callCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.packetCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
+          sortDescending(period.packetCountsByKind, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(linkCountsByEdge, count -> count, Integer.MAX_VALUE),
           ServiceUsage.summarize(period),
           sortDescending(

@@ -1,6 +1,7 @@
 package dev.pulsecache.scale;
 
 import dev.pulsecache.inmemory.InMemoryProcess;
+import dev.pulsecache.inmemory.PacketObserver;
 import dev.pulsecache.inmemory.WriteObserver;
 import dev.pulsecache.protocol.Frame;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -11,10 +12,19 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** What one node has sent since {@link #reset}. Confined to its loop, and to the driver. */
-final class TrafficCounters implements WriteObserver {
+final class TrafficCounters implements WriteObserver, PacketObserver {
   private static final List<Class<?>> FRAME_TYPES = streamRecordTypes(Frame.class).toList();
 
   private static final int FRAME_BYTES = 20;
+
+  /** A group of the packets between hosts. */
+  record PacketKind(String senderTier, String receiverTier, PacketType type, String content) {
+    @Override
+    public String toString() {
+      String prefix = type == PacketType.PURE_ACK ? "TCP ACK of " : "";
+      return senderTier + " -> " + receiverTier + ": " + prefix + content;
+    }
+  }
 
   /** By the index of the receiver's service, then by that of the frame type. */
   private final int[] frameCounts;
@@ -23,6 +33,8 @@ final class TrafficCounters implements WriteObserver {
   private final int[] packetCounts;
 
   final Object2LongOpenHashMap<String> callCountsByEndpoint = new Object2LongOpenHashMap<>();
+
+  final Object2LongOpenHashMap<PacketKind> packetCountsByKind = new Object2LongOpenHashMap<>();
 
   /** The indexes of the processes that were sent a lease. */
   final BitSet leaseReceivers = new BitSet();
@@ -40,12 +52,18 @@ final class TrafficCounters implements WriteObserver {
 
   long crossZoneBytes;
 
+  /** "entry", "service" or "store". */
+  private final String tier;
+
   private final Node sender;
   private final SimulatedCluster cluster;
 
   TrafficCounters(Node sender, SimulatedCluster cluster) {
     this.sender = sender;
     this.cluster = cluster;
+    String serviceName = sender.getServiceName();
+    boolean isEntry = serviceName.equals(cluster.workload.getEntryService().name());
+    this.tier = serviceName.equals(Node.STORE) ? Node.STORE : isEntry ? "entry" : "service";
     this.frameCounts = new int[cluster.serviceNames.size() * FRAME_TYPES.size()];
     this.packetCounts = new int[cluster.serviceNames.size()];
   }
@@ -114,6 +132,12 @@ final class TrafficCounters implements WriteObserver {
     }
   }
 
+  @Override
+  public void recordPacket(InMemoryProcess receiver, PacketType type, String content) {
+    packetCountsByKind.addTo(
+        new PacketKind(tier, cluster.getNode(receiver).traffic.tier, type, content), 1);
+  }
+
   /** Frames are not encoded. A request counts for its response, which takes the same way back. */
   private long estimateBytes(Frame frame) {
     return FRAME_BYTES
@@ -128,6 +152,7 @@ final class TrafficCounters implements WriteObserver {
     Arrays.fill(frameCounts, 0);
     Arrays.fill(packetCounts, 0);
     callCountsByEndpoint.clear();
+    packetCountsByKind.clear();
     leaseReceivers.clear();
     frameCount = 0;
     leaseFrameCount = 0;
