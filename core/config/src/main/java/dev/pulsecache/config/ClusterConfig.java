@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -133,10 +134,13 @@ public record ClusterConfig(
    * @throws InvalidInputException if there is no such process
    */
   public ProcessConfig getProcess(String id) {
-    List<ProcessConfig> processes = getProcesses();
-    for (ProcessConfig process : processes) {
+    return findProcess(id).orElseThrow(() -> createUnknownIdError(id));
+  }
+
+  Optional<ProcessConfig> findProcess(String id) {
+    for (ProcessConfig process : getProcesses()) {
       if (process.id().equals(id)) {
-        return process;
+        return Optional.of(process);
       }
     }
     ServiceConfig longestMatch =
@@ -145,15 +149,20 @@ public record ClusterConfig(
                 service -> id.replace('_', '-').startsWith(service.name().replace('_', '-') + "-"))
             .max(Comparator.comparingInt(service -> service.name().length()))
             .orElse(null);
-    if (longestMatch != null && longestMatch.discovery() != null) {
-      return longestMatch.discovery().createInstance(id, longestMatch.name(), "0.0.0.0", null);
-    }
+    return longestMatch == null || longestMatch.discovery() == null
+        ? Optional.empty()
+        : Optional.of(
+            longestMatch.discovery().createInstance(id, longestMatch.name(), "0.0.0.0", null));
+  }
+
+  private InvalidInputException createUnknownIdError(String id) {
+    List<ProcessConfig> processes = getProcesses();
     String knownIds =
         processes.stream()
             .limit(MAX_SUGGESTED_ID_COUNT)
             .map(ProcessConfig::id)
             .collect(Collectors.joining(", "));
-    throw new InvalidInputException(
+    return new InvalidInputException(
         "cluster %s has no process with id \"%s\"; listed ids: [%s%s]"
             .formatted(
                 name, id, knownIds, processes.size() > MAX_SUGGESTED_ID_COUNT ? ", ..." : ""));

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -16,27 +17,36 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterFileWatcher {
   public static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Logger logger = LoggerFactory.getLogger(ClusterFileWatcher.class);
 
+  private final Logger logger;
   private final Path file;
   private final Function<Path, ClusterFile> reader;
   private final String stateDirectoryId;
+  private final StartupSettings startupSettings;
   private ClusterConfig config;
   private String loadedVersion;
   private String polledVersion;
   private String unreadableVersion = "";
 
-  public ClusterFileWatcher(Path file) {
-    this(file, ClusterFile::readResolved);
+  /** Watches {@code file} for the process {@code processId}. */
+  public ClusterFileWatcher(Path file, String processId) {
+    this(
+        file,
+        processId,
+        ClusterFile::readResolved,
+        LoggerFactory.getLogger(ClusterFileWatcher.class));
   }
 
-  ClusterFileWatcher(Path file, Function<Path, ClusterFile> reader) {
+  ClusterFileWatcher(
+      Path file, String processId, Function<Path, ClusterFile> reader, Logger logger) {
+    this.logger = logger;
     this.reader = reader;
     this.file = file;
     this.polledVersion = readVersion(file);
     this.loadedVersion = polledVersion;
     this.config = reader.apply(file).getConfig();
     this.stateDirectoryId = config.stateDirectoryId();
+    this.startupSettings = new StartupSettings(config, processId);
   }
 
   public ClusterConfig getConfig() {
@@ -66,7 +76,7 @@ public final class ClusterFileWatcher {
           changed.store().initialShardCount());
       listener.accept(changed);
       config = changed;
-      logger.info("Reloaded {}", file);
+      logReload();
     } catch (InvalidInputException e) {
       if (e.getCause() instanceof IOException) {
         if (!polledVersion.equals(unreadableVersion)) {
@@ -78,6 +88,18 @@ public final class ClusterFileWatcher {
       logger.error("Keeping the previous configuration: {}", e.getMessage());
     }
     loadedVersion = polledVersion;
+  }
+
+  private void logReload() {
+    List<String> fields = startupSettings.listChangedFields(config);
+    if (fields.isEmpty()) {
+      logger.info("Reloaded {}", file);
+    } else {
+      logger.warn(
+          "{} has changes that need a restart of this process: {}. Its other changes are applied",
+          file,
+          String.join("; ", fields));
+    }
   }
 
   private void checkUnchanged(String field, Object current, Object changed) {

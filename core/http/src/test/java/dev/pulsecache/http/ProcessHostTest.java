@@ -16,7 +16,7 @@ class ProcessHostTest {
   @Test
   void repeatsAReloadThatRanOutOfMemory(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("cluster.yaml"), "store: {shards: 0}\n");
-    var watcher = new ClusterFileWatcher(file);
+    var watcher = new ClusterFileWatcher(file, "any-0");
     var attemptCount = new AtomicInteger();
     try (var host = new ProcessHost(watcher.getConfig(), ChannelCustomizer.NONE)) {
       host.watchClusterFile(

@@ -28,7 +28,7 @@ public record EmbeddedInstance(ProcessHost host, ServiceNode node, InstanceConfi
    */
   public static EmbeddedInstance start(Path clusterFile, String instanceId, String idSettingName)
       throws IOException {
-    var watcher = new ClusterFileWatcher(clusterFile);
+    var watcher = new ClusterFileWatcher(clusterFile, instanceId);
     ClusterConfig cluster = watcher.getConfig();
     if (!(cluster.getOwnProcess(instanceId, /* zoneOption= */ null)
         instanceof InstanceConfig config)) {

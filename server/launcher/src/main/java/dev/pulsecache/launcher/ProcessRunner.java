@@ -81,7 +81,7 @@ public final class ProcessRunner {
     installSignalHandlers(stopRequest);
     ProcessHeap.startThreads();
     Path clusterFile = Path.of(arguments[1]);
-    var watcher = new ClusterFileWatcher(clusterFile);
+    var watcher = new ClusterFileWatcher(clusterFile, arguments[3]);
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getOwnProcess(arguments[3], hasZone ? arguments[5] : null);
     CompilerThreads.lowerPriorityAfterWarmUp(processConfig instanceof ReplicaConfig);
