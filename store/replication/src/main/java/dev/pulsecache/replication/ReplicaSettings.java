@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The configuration of one replica.
  *
  * @param groupId names the shard; peers and data directories of another group are refused
- * @param members all replicas of the shard, this one included; an odd number
+ * @param members all replicas of the shard, this one included; an odd number, in the order in which
+ *     they succeed a failed leader
  * @param leaderTimeout the silence after which followers replace a leader that is still connected
  * @param leaseDuration that of the leader's leases; above 2 s, the {@link ElectionPolicy} waits
  *     longer

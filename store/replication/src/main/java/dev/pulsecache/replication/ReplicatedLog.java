@@ -126,8 +126,8 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
-   * Keeps this replica out of every leader's {@link #getReadyFollowerIds}. It still votes, and may
-   * win an election.
+   * Keeps this replica out of every leader's {@link #getReadyFollowerIds}. It still votes, and wins
+   * an election only if its log is the latest, or no other replica is a candidate.
    */
   default void setTransferRefused(boolean isRefused) {}
 
@@ -145,10 +145,10 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
-   * Sets the addresses of the members, whose ids must be unchanged or grow from three to five. To
-   * replace a replica, stop it, call this on the others, and start its id at the new address with
-   * an empty data directory. Added members count once all five run with the same list, and the
-   * cluster version is at least 2. Thread-safe.
+   * Sets the addresses and the order of the members, whose ids must be unchanged or grow from three
+   * to five. To replace a replica, stop it, call this on the others, and start its id at the new
+   * address with an empty data directory. Added members count once all five run with the same list,
+   * and the cluster version is at least 2. Thread-safe.
    */
   void updateMembers(List<Member> members);
 

@@ -2,7 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +34,10 @@ final class LeaderPreference {
   private static final int HANDOVER_GROUP_COUNT = 32;
 
   private final ReplicaConfig local;
+
+  /** Its replicas are in {@link ElectionOrder}. */
   private ShardConfig shard;
+
   private long firstReadyNs = Long.MAX_VALUE;
   private long lastPreferredReadyNs = Long.MIN_VALUE;
   private long lastAllReadyNs = Long.MIN_VALUE;
@@ -61,18 +64,11 @@ final class LeaderPreference {
 
   /** Prefers another zone, because the replicas of one zone often drain together. */
   String chooseSuccessor(List<String> reachableIds) {
-    List<String> remoteIds =
-        shard.replicas().stream()
-            .filter(replica -> !Objects.equals(replica.zone(), local.zone()))
-            .map(ReplicaConfig::id)
-            .filter(reachableIds::contains)
-            .toList();
-    List<String> candidateIds = remoteIds.isEmpty() ? reachableIds : remoteIds;
-    // The index spreads the shards that one zone has led over the other zones.
-    return candidateIds.isEmpty() || candidateIds.contains(getPreferredId())
-        ? getPreferredId()
-        : candidateIds.get(
-            Math.floorMod(HashCommon.murmurHash3(shard.index()), candidateIds.size()));
+    return shard.replicas().stream()
+        .filter(replica -> reachableIds.contains(replica.id()))
+        .min(Comparator.comparing(replica -> Objects.equals(replica.zone(), local.zone())))
+        .map(ReplicaConfig::id)
+        .orElseGet(this::getPreferredId);
   }
 
   /**

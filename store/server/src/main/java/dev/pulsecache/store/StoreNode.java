@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.manager.Manager;
 import dev.pulsecache.protocol.manager.ManagerStats;
@@ -81,17 +82,12 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     this.description = describeReplica(config, local);
     this.transport = context.transport();
     this.layoutSync = new LayoutSync(transport, context.shard(), config.store());
-    this.peers =
-        new PeerReachability(
-            transport,
-            options.clock(),
-            local.id(),
-            config.store().shards().get(shardIndex).replicas());
+    ShardConfig shard = ElectionOrder.sortReplicas(config.store().shards(), shardIndex);
+    this.peers = new PeerReachability(transport, options.clock(), local.id(), shard.replicas());
     this.replica =
         new Replica(
             context,
-            new LeaderPreference(
-                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()),
+            new LeaderPreference(shard, local, options.clock().getMonotonicNs()),
             peers,
             layoutSync);
     // The data directory records the group id, so it refuses another cluster or shard count.
@@ -100,7 +96,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         new ReplicaSettings(
             groupId,
             local.id(),
-            getMembers(config),
+            getMembers(shard),
             local.dataDirectory(),
             Duration.ofNanos(config.lease().leaseDurationNs()));
     this.log = logFactory.open(settings, loop, options.channelFactory(), replica);
@@ -255,10 +251,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     }
   }
 
-  private List<Member> getMembers(ClusterConfig config) {
-    return config.store().shards().get(shardIndex).replicas().stream()
-        .map(StoreNode::createMember)
-        .toList();
+  private static List<Member> getMembers(ShardConfig shard) {
+    return shard.replicas().stream().map(StoreNode::createMember).toList();
   }
 
   private static Member createMember(ReplicaConfig replica) {
@@ -274,8 +268,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     if (shardIndex >= config.store().shards().size()) {
       return;
     }
-    log.updateMembers(getMembers(config));
-    loop.execute(() -> replica.updateShard(config.store().shards().get(shardIndex)));
+    ShardConfig shard = ElectionOrder.sortReplicas(config.store().shards(), shardIndex);
+    log.updateMembers(getMembers(shard));
+    loop.execute(() -> replica.updateShard(shard));
   }
 
   /** Returns whether the replica has caught up, knows a leader and is not stopping or stalled. */

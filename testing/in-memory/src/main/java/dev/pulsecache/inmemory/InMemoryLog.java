@@ -2,6 +2,7 @@ package dev.pulsecache.inmemory;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.CandidateOrder;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
@@ -10,18 +11,17 @@ import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Raft replica with pre-votes and the real {@link ElectionPolicy}. Its messages pass through the
- * hosts' queues, so congestion causes elections. An append request carries the leader's whole log
- * by reference, so there is no log matching and no snapshot. Its disk survives every crash.
+ * A Raft replica with pre-votes and the real {@link ElectionPolicy} and {@link CandidateOrder}. Its
+ * messages pass through the hosts' queues, so congestion causes elections. An append request
+ * carries the leader's whole log by reference, so there is no log matching and no snapshot. Its
+ * disk survives every crash.
  */
 final class InMemoryLog implements ReplicatedLog {
 
@@ -53,7 +53,7 @@ final class InMemoryLog implements ReplicatedLog {
   private final StateMachine stateMachine;
   private final ElectionPolicy policy;
   private final PredecessorSilence silence;
-  private final Set<String> transferRefuserIds = new HashSet<>();
+  private final CandidateOrder candidates;
 
   /** The newest life of each member. It changes only between windows. */
   private final Map<String, InMemoryLog> replicasById;
@@ -74,7 +74,6 @@ final class InMemoryLog implements ReplicatedLog {
   private @Nullable Ballot ballot;
   private boolean isLeadershipReported;
   private boolean hasLed;
-  private boolean refusesTransfer;
 
   private int electionTimeoutFactor = 1;
   private long electionDeadlineNs;
@@ -88,6 +87,7 @@ final class InMemoryLog implements ReplicatedLog {
     this.peerIds = settings.getPeerIds();
     this.tickIntervalNs = settings.leaderTimeout().toNanos() / ElectionPolicy.LEADER_TIMEOUT_TICKS;
     this.policy = new ElectionPolicy(peerIds, settings.leaseDuration());
+    this.candidates = new CandidateOrder(settings);
     this.replicasById = replicasById;
     this.process = process;
     this.stateMachine = stateMachine;
@@ -118,12 +118,13 @@ final class InMemoryLog implements ReplicatedLog {
       return;
     }
     long tick = policy.advanceTick();
+    candidates.advanceTick();
     for (String peerId : peerIds) {
       sendMessage(
           peerId,
           "Ping",
           peer -> {
-            boolean isRefuser = peer.refusesTransfer;
+            boolean isRefuser = peer.candidates.isTransferRefusedBy(peerId);
             peer.sendResponse(this, "Pong", () -> handlePong(peerId, tick, isRefuser));
           });
     }
@@ -133,20 +134,19 @@ final class InMemoryLog implements ReplicatedLog {
       leadership.sendHeartbeats();
     } else if (policy.isLeaderSilent() || hasLeaderExited()) {
       setLeader(null);
+      candidates.recordLeaderFailure();
       startBallot(BallotType.PRE_VOTE);
-    } else if (policy.isLeaderSlow()
-        || (leaderId == null && process.getTimeNs() >= electionDeadlineNs)) {
+    } else if (policy.isLeaderSlow()) {
+      candidates.recordLeaderFailure();
+      startBallot(BallotType.PRE_VOTE);
+    } else if (leaderId == null && process.getTimeNs() >= electionDeadlineNs) {
       startBallot(BallotType.PRE_VOTE);
     }
   }
 
   private void handlePong(String peerId, long tick, boolean isRefuser) {
     policy.recordPong(peerId, tick);
-    if (isRefuser) {
-      transferRefuserIds.add(peerId);
-    } else {
-      transferRefuserIds.remove(peerId);
-    }
+    candidates.setTransferRefused(peerId, isRefuser);
   }
 
   /** A real follower sees its connection close, and a new one refused. */
@@ -239,6 +239,9 @@ final class InMemoryLog implements ReplicatedLog {
           peerId,
           "VoteRequest",
           peer -> {
+            if (type == BallotType.PRE_VOTE && peer.tryPreempt(id, candidateLog)) {
+              return;
+            }
             boolean isGranted = peer.handleVoteRequest(type, id, candidateTerm, candidateLog);
             long silenceNs = peer.silence.getLocalSilenceNs();
             peer.sendResponse(
@@ -255,6 +258,17 @@ final class InMemoryLog implements ReplicatedLog {
     restartElectionTimeout();
     electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
     handleVote(started);
+  }
+
+  private boolean tryPreempt(String rivalId, LogNode rivalLog) {
+    boolean hasPriority =
+        ballot != null
+            && ballot.type == BallotType.PRE_VOTE
+            && candidates.shouldPreempt(lastEntry.getPosition(), rivalId, rivalLog.getPosition());
+    if (hasPriority) {
+      startBallot(BallotType.PRE_VOTE);
+    }
+    return hasPriority;
   }
 
   private boolean handleVoteRequest(
@@ -419,7 +433,7 @@ final class InMemoryLog implements ReplicatedLog {
     return leadership == null
         ? List.of()
         : peerIds.stream()
-            .filter(id -> policy.isResponsive(id) && !transferRefuserIds.contains(id))
+            .filter(id -> policy.isResponsive(id) && !candidates.isTransferRefusedBy(id))
             .toList();
   }
 
@@ -430,7 +444,7 @@ final class InMemoryLog implements ReplicatedLog {
 
   @Override
   public void setTransferRefused(boolean isRefused) {
-    refusesTransfer = isRefused;
+    candidates.setTransferRefused(id, isRefused);
   }
 
   @Override
@@ -440,7 +454,9 @@ final class InMemoryLog implements ReplicatedLog {
 
   /** Replicas find each other by id, so addresses do not matter. */
   @Override
-  public void updateMembers(List<Member> members) {}
+  public void updateMembers(List<Member> members) {
+    process.loop.execute(() -> candidates.updateMembers(members));
+  }
 
   @Override
   public @Nullable String getLeaderId() {

@@ -2,6 +2,7 @@ package dev.pulsecache.inmemory;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.LogPosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,12 @@ final class LogNode {
     return new LogNode(this, entryTerm, index + 1, entryData);
   }
 
+  LogPosition getPosition() {
+    return new LogPosition(Math.toIntExact(term), index);
+  }
+
   boolean isBefore(LogNode other) {
-    return term != other.term ? term < other.term : index < other.index;
+    return getPosition().isBefore(other.getPosition());
   }
 
   /** Returns the entries with an index in {@code (afterIndex, lastIndex]}, in order. */

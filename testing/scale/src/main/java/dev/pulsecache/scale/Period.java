@@ -57,6 +57,7 @@ final class Period {
   long migratedEntryCount;
 
   // At the end of the period.
+  final Map<String, Integer> leaderCountsByZone = new TreeMap<>();
   long linkCount;
   long recordCount;
   long resultCount;
@@ -74,6 +75,7 @@ final class Period {
     lateLinkCount = 0;
     maxPacketQueueNs = 0;
     gaugeValues.clear();
+    leaderCountsByZone.clear();
   }
 
   void addTraffic(Node node) {

@@ -51,12 +51,14 @@ final class Sampler {
         measureIncrease(node, "suspended", stats == null ? 0 : stats.suspendedResultCount());
     long migratedCount =
         measureIncrease(node, "migrated", stats == null ? 0 : stats.migratedEntryCount());
+    boolean isLeader = node.process.isRunning() && node.store != null && node.store.isLeader();
     int linkCount = node.process.listCallees().size();
     for (Period period : periods) {
       period.addTraffic(node);
       period.busyNsByProcess.merge(node.config.id(), busyNs, Long::sum);
       if (node.config.zone() != null) {
         period.busyNsByZone.merge(node.config.zone(), busyNs, Long::sum);
+        period.leaderCountsByZone.merge(node.config.zone(), isLeader ? 1 : 0, Integer::sum);
       }
       period
           .usagesByService

@@ -1,6 +1,8 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.CandidateOrder;
 import dev.pulsecache.replication.ElectionPolicy;
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.network.PeerNetwork;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
@@ -12,8 +14,6 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Comparator;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,22 +29,13 @@ final class ElectionTrigger {
   /** A response with it restarts MicroRaft's timeout, and acknowledges nothing. */
   private static final long UNUSED_SEQUENCE_NUMBER = -1;
 
-  /** Followers time out within a tick of each other. A longer preemption could block a majority. */
-  private static final int MAX_PREEMPTION_TICKS = 3;
-
-  private static final Comparator<String> PRIORITY_ORDER =
-      Comparator.<String>comparingInt(id -> HashCommon.murmurHash3(id.hashCode()))
-          .thenComparing(Comparator.naturalOrder());
-
   private final String localId;
   private final Supplier<RaftNodeImpl> node;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final PeerNetwork network;
   private final ElectionPolicy policy;
-
-  /** The ticks for which this replica may still answer a pre-vote request with its own. */
-  private int preemptionTickCount;
+  private final CandidateOrder candidates;
 
   ElectionTrigger(
       String localId,
@@ -52,13 +43,15 @@ final class ElectionTrigger {
       TaskRunner runner,
       RaftScheduler scheduler,
       PeerNetwork network,
-      ElectionPolicy policy) {
+      ElectionPolicy policy,
+      CandidateOrder candidates) {
     this.localId = localId;
     this.node = node;
     this.runner = runner;
     this.scheduler = scheduler;
     this.network = network;
     this.policy = policy;
+    this.candidates = candidates;
   }
 
   void recordHeartbeat(String peerId) {
@@ -75,7 +68,7 @@ final class ElectionTrigger {
   }
 
   void handleTick() {
-    preemptionTickCount = Math.max(0, preemptionTickCount - 1);
+    candidates.advanceTick();
     RaftNodeImpl raft = node.get();
     LeaderState leader = raft.state().leaderState();
     if (leader != null && policy.shouldStepDown()) {
@@ -90,7 +83,7 @@ final class ElectionTrigger {
     } else if (raft.getLeaderEndpoint() != null) {
       raft.leaderHeartbeatReceived();
       if (policy.isLeaderSlow()) {
-        preemptionTickCount = MAX_PREEMPTION_TICKS;
+        candidates.recordLeaderFailure();
         raft.preCandidate();
       }
     }
@@ -150,25 +143,17 @@ final class ElectionTrigger {
     return true;
   }
 
-  /**
-   * Followers notice a crash at the same instant, and would split their votes. The one with the
-   * later log, or else the lower hash of its id, therefore repeats its own request in place of an
-   * answer. The id itself would give the leaders of all shards to the same zone.
-   *
-   * @return whether {@code request} must be dropped
-   */
+  /** Returns whether {@code request} must be dropped. See {@link CandidateOrder}. */
   private boolean tryPreempt(PreVoteRequest request) {
     RaftNodeImpl raft = node.get();
-    if (preemptionTickCount == 0 || raft.state().preCandidateState() == null) {
+    if (raft.state().preCandidateState() == null) {
       return false;
     }
     BaseLogEntry lastEntry = raft.state().log().lastLogOrSnapshotEntry();
     var local = new LogPosition(lastEntry.getTerm(), lastEntry.getIndex());
     var remote = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     boolean hasPriority =
-        local.equals(remote)
-            ? PRIORITY_ORDER.compare(localId, MemberEndpoint.getIdOf(request.getSender())) < 0
-            : remote.isBefore(local);
+        candidates.shouldPreempt(local, MemberEndpoint.getIdOf(request.getSender()), remote);
     if (hasPriority) {
       raft.preCandidate();
     }
@@ -178,7 +163,7 @@ final class ElectionTrigger {
   private void requestPreVotes() {
     RaftNodeImpl raft = node.get();
     if (raft.getStatus() != RaftNodeStatus.INITIAL && raft.state().role() == RaftRole.FOLLOWER) {
-      preemptionTickCount = MAX_PREEMPTION_TICKS;
+      candidates.recordLeaderFailure();
       scheduler.expireHeartbeatTimeout();
       raft.leader(null);
       raft.runPreVote();

@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.SnapshotFile;

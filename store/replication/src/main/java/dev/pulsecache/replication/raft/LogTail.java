@@ -1,5 +1,6 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.LogPosition;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;

@@ -1,5 +1,6 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.SnapshotFile;
 import dev.pulsecache.replication.disk.StoredState;

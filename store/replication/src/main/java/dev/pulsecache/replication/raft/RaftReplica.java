@@ -273,7 +273,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public void setTransferRefused(boolean isRefused) {
-    transport.setTransferRefused(isRefused);
+    transport.getCandidates().setTransferRefused(settings.localId(), isRefused);
   }
 
   @Override
@@ -301,6 +301,7 @@ public final class RaftReplica implements ReplicatedLog {
           // The group may have grown since the check.
           if (ids.containsAll(directory.getMemberIds())) {
             transport.getNetwork().updateMembers(copy);
+            transport.getCandidates().updateMembers(copy);
           }
         });
   }
@@ -540,7 +541,7 @@ public final class RaftReplica implements ReplicatedLog {
   private boolean isFollowerReady(LeaderState leader, MemberEndpoint endpoint) {
     FollowerState follower = leader.getFollowerState(endpoint);
     return transport.isReachable(endpoint)
-        && !transport.isTransferRefusedBy(endpoint.id())
+        && !transport.getCandidates().isTransferRefusedBy(endpoint.id())
         && policy.isResponsive(MemberEndpoint.getIdOf(endpoint))
         && follower.matchIndex() >= Math.max(1, commitIndexAtTick);
   }

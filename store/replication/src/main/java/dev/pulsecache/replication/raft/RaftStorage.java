@@ -1,5 +1,6 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.DiskProof;

@@ -3,6 +3,7 @@ package dev.pulsecache.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.replication.CandidateOrder;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.PredecessorSilence;
 import dev.pulsecache.replication.ReplicaSettings;
@@ -55,8 +56,6 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
     /** From the first chunk of a snapshot until the peer has the later entries too. */
     boolean isCatchingUp;
-
-    boolean refusesTransfer;
   }
 
   private final Supplier<RaftNodeImpl> node;
@@ -75,7 +74,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final FollowerLag lag = new FollowerLag();
   private final Map<String, SendState> sendStates = new HashMap<>();
   private final PredecessorSilence silence = new PredecessorSilence(System::nanoTime);
-  private boolean refusesTransfer;
+  private final CandidateOrder candidates;
+  private final String localId;
 
   RaftTransport(
       ReplicaSettings settings,
@@ -113,7 +113,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             this::addVoter,
             silence::recordContact,
             dataReset);
-    elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network, policy);
+    localId = settings.localId();
+    candidates = new CandidateOrder(settings);
+    elections = new ElectionTrigger(localId, node, runner, scheduler, network, policy, candidates);
     this.models = models;
     directory.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
   }
@@ -149,12 +151,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     return silence;
   }
 
-  void setTransferRefused(boolean isRefused) {
-    refusesTransfer = isRefused;
-  }
-
-  boolean isTransferRefusedBy(String peerId) {
-    return getSendState(peerId).refusesTransfer;
+  CandidateOrder getCandidates() {
+    return candidates;
   }
 
   void forceElection() {
@@ -314,13 +312,16 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       sendMessage(
           peerId,
           new PeerMessage.Pong(
-              tick, node.get().state().commitIndex(), storage.getSyncedIndex(), refusesTransfer));
+              tick,
+              node.get().state().commitIndex(),
+              storage.getSyncedIndex(),
+              candidates.isTransferRefusedBy(localId)));
     }
   }
 
   private void handlePong(String peerId, PeerMessage.Pong pong) {
     policy.recordPong(peerId, pong.tick());
-    getSendState(peerId).refusesTransfer = pong.refusesTransfer();
+    candidates.setTransferRefused(peerId, pong.refusesTransfer());
     storage.recordPeerIndex(peerId, Math.min(pong.commitIndex(), pong.syncedIndex()));
     if (new MemberEndpoint(peerId).equals(node.get().getLeaderEndpoint())) {
       lag.recordLeaderPong(pong.tick(), pong.commitIndex());

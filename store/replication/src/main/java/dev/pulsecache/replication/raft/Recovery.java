@@ -1,5 +1,6 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.LogPosition;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package dev.pulsecache.replication.raft;
 
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.StartIds;

@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.disk.PeerIndexes;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.transport.FieldCodec;

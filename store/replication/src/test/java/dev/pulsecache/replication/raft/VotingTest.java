@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.TestGroup;
 import dev.pulsecache.replication.disk.PeerIndexes;

@@ -1,8 +1,8 @@
-package dev.pulsecache.replication.raft;
+package dev.pulsecache.replication;
 
 /** The last entry of a log, in the order in which Raft's elections compare logs. */
-record LogPosition(int term, long index) {
-  boolean isBefore(LogPosition other) {
+public record LogPosition(int term, long index) {
+  public boolean isBefore(LogPosition other) {
     return term != other.term ? term < other.term : index < other.index;
   }
 }
