@@ -269,8 +269,9 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Returns the cached answer to a local client's read, or null. Lock-free. */
   public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
-    readiness.sampler.recordRead(key);
-    return dispatcher.findHit(endpoint, key);
+    Outcome hit = dispatcher.findHit(endpoint, key);
+    readiness.sampler.recordRead(key, hit != null);
+    return hit;
   }
 
   /**

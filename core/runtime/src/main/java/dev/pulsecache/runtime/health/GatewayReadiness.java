@@ -40,8 +40,6 @@ public final class GatewayReadiness {
   /** Long enough for a new JVM on busy cores to open its first links. */
   private static final long JOIN_TIMEOUT_NS = 5_000_000_000L;
 
-  private static final long WARM_UP_TIMEOUT_NS = 60_000_000_000L;
-
   /** Instances that start within this time of each other do not wait for each other's reads. */
   private static final long ESTABLISHED_AGE_NS = 15_000_000_000L;
 
@@ -63,7 +61,7 @@ public final class GatewayReadiness {
   private volatile State state = State.READY;
   private volatile long lastTickNs;
   private long stateStartNs;
-  private long warmUpEndNs;
+  private long joinStartNs;
   private long nextCheckNs = Long.MIN_VALUE;
   private StoreReach reach = StoreReach.MODERATE;
   private boolean wasQueried;
@@ -115,7 +113,7 @@ public final class GatewayReadiness {
 
   /** Makes the instance prove itself before it is ready again. */
   public void beginJoin() {
-    warmUpEndNs = clock.getMonotonicNs() + WARM_UP_TIMEOUT_NS;
+    joinStartNs = clock.getMonotonicNs();
     instances = null;
     enterState(State.JOINING);
   }
@@ -188,10 +186,6 @@ public final class GatewayReadiness {
       logger.warn("The instance is not ready: for it, the store is {}", describeReach());
       wasReadyBeforeCutOff = state == State.READY;
       enterState(State.CUT_OFF);
-    } else if (state != State.READY && nowNs >= warmUpEndNs) {
-      logger.warn(
-          "The instance is ready, although its reads are still slower than those of others");
-      enterState(State.READY);
     } else if (state == State.JOINING) {
       continueJoin(nowNs);
     } else if (state == State.WARMING_UP) {
@@ -261,7 +255,7 @@ public final class GatewayReadiness {
         logger.info("The instance warms up with the reads of {}", status.instanceId());
         enterState(State.WARMING_UP);
         source = witness;
-        replay = new ReadReplay(clock, reader, status.sample());
+        replay = new ReadReplay(clock, reader, status.sample(), joinStartNs);
         return;
       }
     }

@@ -44,6 +44,7 @@ record GatewayStatus(
       output.writeLong(sample.readCount());
       output.writeLong(sample.missCount());
       output.writeLong(sample.lateMissCount());
+      output.writeLong(sample.unansweredCount());
       output.writeShort(sample.reads().size());
       for (CallKey read : sample.reads()) {
         output.writeUTF(read.getEndpoint());
@@ -64,6 +65,7 @@ record GatewayStatus(
       boolean isEstablished = input.readBoolean();
       var sample =
           new ReadSampler.Sample(
+              input.readLong(),
               input.readLong(),
               input.readLong(),
               input.readLong(),

@@ -2,7 +2,7 @@ package dev.pulsecache.runtime.health;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.protocol.manager.Outcome;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,7 +15,11 @@ import java.util.function.Predicate;
  * Warms a gateway that is not ready yet, by running the live reads of another gateway, the
  * <i>source</i>. A load balancer gives a ready gateway its whole share at once, so the rate rises
  * towards that share while the reads are timely, and halves otherwise. Event loop only. See
- * journal/harmless-return.md.
+ * journal/zone-return.md.
+ *
+ * <p>No more reads are outstanding than the rate needs if they are timely, so cold callees are not
+ * overloaded even at the minimum rate. The latency limit grows with time, so a gateway that is
+ * merely slow becomes ready in the end. One that fails more reads than the source never does.
  */
 final class ReadReplay {
   /** Of the source's rate: about what each gateway gets once a third of them have returned. */
@@ -28,7 +32,10 @@ final class ReadReplay {
   /** So many timely steps in a row at the target rate complete the warm-up. */
   private static final int PROOF_STEP_COUNT = 6;
 
-  private static final int MAX_OUTSTANDING_COUNT = 256;
+  /** The latency limit doubles in each such interval after the first. */
+  private static final double LIMIT_DOUBLING_INTERVAL_NS = 15e9;
+
+  private static final double MAX_LATENCY_LIMIT_NS = 10e9;
 
   /** The late share of a timely step, beyond that of the source's misses. */
   private static final double MAX_EXCESS_LATE_SHARE = 0.02;
@@ -36,15 +43,15 @@ final class ReadReplay {
   /** An overloaded source, half of whose misses are late, would otherwise let any step pass. */
   private static final double MAX_LATE_SHARE = 0.5;
 
-  /** A client would have got an error, whatever the source's latency. */
-  private static final double MAX_REFUSED_SHARE = 0.02;
+  /** The failed share of a timely step, beyond that of the source's reads. */
+  private static final double MAX_EXCESS_FAILED_SHARE = 0.02;
 
   /** Later samples are no baseline, because the replay itself may slow the source's callees. */
   private static final long BASELINE_DURATION_NS = 1_000_000_000;
 
   private static final class Read {
     final long startNs;
-    boolean isTimely;
+    double latencyNs = Double.POSITIVE_INFINITY;
 
     Read(long startNs) {
       this.startNs = startNs;
@@ -54,8 +61,9 @@ final class ReadReplay {
   private final Clock clock;
   private final BiConsumer<CallKey, Consumer<Outcome>> reader;
   private final ReadSampler.Sample firstSample;
+  private final long joinStartNs;
 
-  /** The reads that are too young to be late. */
+  /** The reads that have been neither late nor timely so far, in order. */
   private final Queue<Read> recentReads = new ArrayDeque<>();
 
   private List<CallKey> keys = List.of();
@@ -63,6 +71,8 @@ final class ReadReplay {
   private long sampledDurationNs;
   private double targetRatePerS;
   private double baselineLateShare;
+  private double sourceFailedShare;
+  private double latencyLimitNs = ReadSampler.LATE_READ_NS;
   private double ratePerS = MIN_RATE_PER_S;
   private double dueReadCount;
   private int outstandingCount;
@@ -70,12 +80,16 @@ final class ReadReplay {
   private long stepEndNs;
   private int stepReadCount;
   private int stepLateCount;
-  private int stepRefusedCount;
+  private int stepFailedCount;
   private int provenStepCount;
 
-  /** {@code reader} runs a read as if a client had sent it, and passes on its outcome. */
+  /**
+   * @param reader runs a read as if a client had sent it, and passes on its outcome
+   * @param joinStartNs when the gateway began to warm up, perhaps with another source
+   */
   ReadReplay(
-      Clock clock, BiConsumer<CallKey, Consumer<Outcome>> reader, ReadSampler.Sample firstSample) {
+      Clock clock, BiConsumer<CallKey, Consumer<Outcome>> reader, ReadSampler.Sample firstSample, long joinStartNs) {
+    this.joinStartNs = joinStartNs;
     this.clock = clock;
     this.reader = reader;
     this.firstSample = firstSample;
@@ -99,6 +113,8 @@ final class ReadReplay {
     }
     sampledDurationNs = sample.timeNs() - firstSample.timeNs();
     long readCount = sample.readCount() - firstSample.readCount();
+    sourceFailedShare =
+        (double) Math.max(0, sample.unansweredCount() - firstSample.unansweredCount()) / (double) Math.max(1, readCount);
     targetRatePerS =
         TARGET_RATE_SHARE * (double) readCount * 1e9 / (double) Math.max(1, sampledDurationNs);
   }
@@ -110,9 +126,12 @@ final class ReadReplay {
   }
 
   void tick(long nowNs) {
+    double doublingCount = Math.max(0, (double) (nowNs - joinStartNs) / LIMIT_DOUBLING_INTERVAL_NS - 1);
+    latencyLimitNs = Math.min(MAX_LATENCY_LIMIT_NS, ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount));
     while (!recentReads.isEmpty()
-        && nowNs - recentReads.element().startNs >= ReadSampler.LATE_READ_NS) {
-      countRead(recentReads.remove().isTimely);
+        && (recentReads.element().latencyNs < latencyLimitNs
+            || (double) (nowNs - recentReads.element().startNs) >= latencyLimitNs)) {
+      countRead(recentReads.remove().latencyNs < latencyLimitNs);
     }
     if (nowNs >= stepEndNs) {
       stepEndNs = nowNs + STEP_DURATION_NS;
@@ -128,9 +147,10 @@ final class ReadReplay {
     // A client's read would have waited for as long as this process was busy.
     long elapsedNs = nowNs - lastTickNs;
     dueReadCount += ratePerS * (double) Math.min(elapsedNs, STEP_DURATION_NS) / 1e9;
-    double lateCount = dueReadCount - ratePerS * ReadSampler.LATE_READ_NS / 1e9;
+    double maxOutstandingCount = ratePerS * latencyLimitNs / 1e9;
+    double lateCount = dueReadCount - maxOutstandingCount;
     for (; dueReadCount >= 1; dueReadCount--, lateCount--) {
-      if (lateCount >= 1 || outstandingCount >= MAX_OUTSTANDING_COUNT) {
+      if (lateCount >= 1 || outstandingCount >= maxOutstandingCount) {
         countRead(/* isTimely= */ false);
       } else {
         sendRead(keys.get(nextKeyIndex++ % keys.size()), nowNs);
@@ -146,8 +166,8 @@ final class ReadReplay {
         key,
         outcome -> {
           outstandingCount--;
-          stepRefusedCount += outcome.status() == Status.OVERLOADED ? 1 : 0;
-          read.isTimely = ReadSampler.isTimely(outcome, clock.getMonotonicNs() - nowNs);
+          stepFailedCount += Failures.isAnswer(outcome.status()) ? 0 : 1;
+          read.latencyNs = (double) (clock.getMonotonicNs() - nowNs);
         });
   }
 
@@ -163,7 +183,7 @@ final class ReadReplay {
     double maxLateShare = Math.min(MAX_LATE_SHARE, 2 * baselineLateShare + MAX_EXCESS_LATE_SHARE);
     // The one extra read keeps chance from failing a small step.
     if (stepLateCount > 1 + stepReadCount * maxLateShare
-        || stepRefusedCount > 1 + stepReadCount * MAX_REFUSED_SHARE) {
+        || stepFailedCount > 1 + stepReadCount * (sourceFailedShare + MAX_EXCESS_FAILED_SHARE)) {
       ratePerS = Math.max(MIN_RATE_PER_S, ratePerS / 2);
       provenStepCount = 0;
     } else {
@@ -172,6 +192,6 @@ final class ReadReplay {
     }
     stepReadCount = 0;
     stepLateCount = 0;
-    stepRefusedCount = 0;
+    stepFailedCount = 0;
   }
 }

@@ -33,7 +33,7 @@ public final class ReadSampler {
 
   /** The counts are cumulative, and {@code timeNs} is on the sampling process's clock. */
   record Sample(
-      long timeNs, long readCount, long missCount, long lateMissCount, List<CallKey> reads) {}
+      long timeNs, long readCount, long missCount, long lateMissCount, long unansweredCount, List<CallKey> reads) {}
 
   private final Clock clock;
   private final Set<String> replayableEndpoints = ConcurrentHashMap.newKeySet();
@@ -42,6 +42,7 @@ public final class ReadSampler {
   private long activeEndNs;
   private final AtomicLong missCount = new AtomicLong();
   private final AtomicLong lateMissCount = new AtomicLong();
+  private final AtomicLong answeredCount = new AtomicLong();
 
   public ReadSampler(Clock clock) {
     this.clock = clock;
@@ -64,10 +65,11 @@ public final class ReadSampler {
         && replayableEndpoints.contains(key.getEndpoint());
   }
 
-  public void recordRead(CallKey key) {
+  public void recordRead(CallKey key, boolean isHit) {
     AtomicReferenceArray<CallKey> reads = recentReads;
     if (reads != null && isReplayable(key)) {
       reads.set((int) (readCount.getAndIncrement() % CAPACITY), key);
+      answeredCount.addAndGet(isHit ? 1 : 0);
     }
   }
 
@@ -79,13 +81,10 @@ public final class ReadSampler {
     long startNs = clock.getMonotonicNs();
     return outcome -> {
       missCount.incrementAndGet();
-      lateMissCount.addAndGet(isTimely(outcome, clock.getMonotonicNs() - startNs) ? 0 : 1);
+      lateMissCount.addAndGet(clock.getMonotonicNs() - startNs >= LATE_READ_NS ? 1 : 0);
+      answeredCount.addAndGet(Failures.isAnswer(outcome.status()) ? 1 : 0);
       responder.accept(outcome);
     };
-  }
-
-  static boolean isTimely(Outcome outcome, long latencyNs) {
-    return Failures.isAnswer(outcome.status()) && latencyNs < LATE_READ_NS;
   }
 
   /** Returns the latest reads. A positive {@code maxReadCount} starts or prolongs the recording. */
@@ -107,7 +106,7 @@ public final class ReadSampler {
         }
       }
     }
-    return new Sample(nowNs, endIndex, missCount.get(), lateMissCount.get(), sampledReads);
+    return new Sample(nowNs, endIndex, missCount.get(), lateMissCount.get(), endIndex - answeredCount.get(), sampledReads);
   }
 
   void tick(long nowNs) {

@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Peer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,8 @@ final class Witness {
         witnesses.add(new Witness(peers.get((firstIndex + offset) % peers.size())));
       }
     }
+    // The first established one is replayed, and each zone has other tenants.
+    Collections.rotate(witnesses, ownId.hashCode());
     return witnesses;
   }
 

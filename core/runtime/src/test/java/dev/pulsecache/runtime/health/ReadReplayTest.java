@@ -7,7 +7,11 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.Outcome;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,37 +19,67 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReadReplayTest implements Clock {
   private static final List<CallKey> READS = List.of(new CallKey("shop.get_page", new byte[0]));
 
+  private record RunningRead(long endMs, Status status, Consumer<Outcome> responder) {}
+
+  private final Queue<RunningRead> runningReads = new ArrayDeque<>();
   private long nowMs;
   private int readCount;
+  private int maxRunningCount;
 
   @ParameterizedTest
-  @CsvSource({"0, 0, true", "0, 30, true", "20, 0, false", "0, 90, false"})
-  void completesOnlyIfTheGatewayServesItsShare(
-      int refusedPercent, int unavailablePercent, boolean isExpectedToComplete) {
+  @CsvSource({
+    "OK, 0, 0, true",
+    "OVERLOADED, 20, 0, false",
+    "OVERLOADED, 20, 30, true",
+    "UNAVAILABLE, 30, 0, false",
+    "UNAVAILABLE, 90, 30, false",
+    "UNAVAILABLE, 100, 100, true"
+  })
+  void completesOnlyIfTheGatewayFailsNoMoreThanTheSource(
+      Status status, int failedPercent, int sourceFailedPercent, boolean isExpectedToComplete) {
+    assertThat(runReplay(status, failedPercent, sourceFailedPercent, 0, 300_000))
+        .isEqualTo(isExpectedToComplete);
+  }
+
+  @Test
+  void keepsFewReadsOutstandingAtColdCallees() {
+    assertThat(runReplay(Status.OK, 0, 0, 1000, 15_000)).isFalse();
+    assertThat(maxRunningCount).isEqualTo(5);
+  }
+
+  @Test
+  void completesInTheEndIfTheGatewayIsMerelySlow() {
+    assertThat(runReplay(Status.OK, 0, 0, 1000, 120_000)).isTrue();
+    assertThat(nowMs).isGreaterThan(60_000);
+  }
+
+  /** Returns whether the replay completes within {@code durationMs}. */
+  private boolean runReplay(
+      Status failure, int failedPercent, int sourceFailedPercent, long latencyMs, long durationMs) {
     var replay =
         new ReadReplay(
             this,
             (_, responder) -> {
-              int percentile = readCount++ % 10 * 10;
-              if (percentile < unavailablePercent) {
-                responder.accept(createOutcome(Status.UNAVAILABLE));
-              } else {
-                responder.accept(
-                    createOutcome(percentile < refusedPercent ? Status.OVERLOADED : Status.OK));
-              }
+              Status status = readCount++ % 10 * 10 < failedPercent ? failure : Status.OK;
+              runningReads.add(new RunningRead(nowMs + latencyMs, status, responder));
             },
-            takeSample());
-
-    for (; nowMs < 20_000 && !replay.isComplete(); nowMs += 20) {
-      replay.addSample(takeSample(), _ -> true);
+            takeSample(sourceFailedPercent),
+            0);
+    for (; nowMs < durationMs && !replay.isComplete(); nowMs += 20) {
+      replay.addSample(takeSample(sourceFailedPercent), _ -> true);
       replay.tick(getMonotonicNs());
+      maxRunningCount = Math.max(maxRunningCount, runningReads.size());
+      while (!runningReads.isEmpty() && runningReads.element().endMs <= nowMs) {
+        RunningRead read = runningReads.remove();
+        read.responder.accept(createOutcome(read.status));
+      }
     }
-
-    assertThat(replay.isComplete()).isEqualTo(isExpectedToComplete);
+    return replay.isComplete();
   }
 
-  private ReadSampler.Sample takeSample() {
-    return new ReadSampler.Sample(getMonotonicNs(), nowMs, nowMs / 2, nowMs * 3 / 10, READS);
+  private ReadSampler.Sample takeSample(int failedPercent) {
+    return new ReadSampler.Sample(
+        getMonotonicNs(), nowMs, nowMs / 2, nowMs * 3 / 10, nowMs * failedPercent / 100, READS);
   }
 
   private static Outcome createOutcome(Status status) {
