@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
@@ -54,9 +55,10 @@ public final class FileExitRegistry implements ExitRegistry, AutoCloseable {
   /** Creates this process's record, and deletes those of the processes that have exited. */
   public FileExitRegistry(Path directory) throws IOException {
     this.directory = directory;
+    // Under its final name, another starting process would delete the file until it is locked.
     Path file =
         Files.createFile(
-            getFile(processId),
+            directory.resolve("new-" + getFile(processId).getFileName()),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     this.owner = Files.getOwner(file);
     // Writing allocates the pages, so that a full file system fails here and not in the mapping.
@@ -67,6 +69,7 @@ public final class FileExitRegistry implements ExitRegistry, AutoCloseable {
     if (!tryLock(file, LOCK_EX, /* keepsLock= */ true)) {
       throw new IOException("cannot lock " + file);
     }
+    Files.move(file, getFile(processId), StandardCopyOption.ATOMIC_MOVE);
     try (var files = Files.newDirectoryStream(directory, PREFIX + "*")) {
       for (Path other : files) {
         if (hasExited(other)) {

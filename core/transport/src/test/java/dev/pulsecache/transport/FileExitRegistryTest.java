@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +66,20 @@ class FileExitRegistryTest {
     }
 
     assertThat(witness.findCallerLinksIfExited(processId)).isNull();
+  }
+
+  @Test
+  void keepsTheRecordsOfProcessesThatStartTogether() throws Exception {
+    Callable<FileExitRegistry> start = () -> new FileExitRegistry(directory);
+    try (var executor = Executors.newFixedThreadPool(8)) {
+      assertThat(executor.invokeAll(Collections.nCopies(100, start)))
+          .extracting(Future::state)
+          .containsOnly(Future.State.SUCCESS);
+    }
+
+    try (var files = Files.list(directory)) {
+      assertThat(files).hasSize(100);
+    }
   }
 
   private Process startProcess(int linkCount) throws IOException {
