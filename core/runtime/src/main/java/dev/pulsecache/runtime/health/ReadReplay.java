@@ -2,8 +2,8 @@ package dev.pulsecache.runtime.health;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.runtime.call.Failures;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -88,7 +88,10 @@ final class ReadReplay {
    * @param joinStartNs when the gateway began to warm up, perhaps with another source
    */
   ReadReplay(
-      Clock clock, BiConsumer<CallKey, Consumer<Outcome>> reader, ReadSampler.Sample firstSample, long joinStartNs) {
+      Clock clock,
+      BiConsumer<CallKey, Consumer<Outcome>> reader,
+      ReadSampler.Sample firstSample,
+      long joinStartNs) {
     this.joinStartNs = joinStartNs;
     this.clock = clock;
     this.reader = reader;
@@ -114,7 +117,8 @@ final class ReadReplay {
     sampledDurationNs = sample.timeNs() - firstSample.timeNs();
     long readCount = sample.readCount() - firstSample.readCount();
     sourceFailedShare =
-        (double) Math.max(0, sample.unansweredCount() - firstSample.unansweredCount()) / (double) Math.max(1, readCount);
+        (double) Math.max(0, sample.unansweredCount() - firstSample.unansweredCount())
+            / (double) Math.max(1, readCount);
     targetRatePerS =
         TARGET_RATE_SHARE * (double) readCount * 1e9 / (double) Math.max(1, sampledDurationNs);
   }
@@ -126,8 +130,10 @@ final class ReadReplay {
   }
 
   void tick(long nowNs) {
-    double doublingCount = Math.max(0, (double) (nowNs - joinStartNs) / LIMIT_DOUBLING_INTERVAL_NS - 1);
-    latencyLimitNs = Math.min(MAX_LATENCY_LIMIT_NS, ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount));
+    double doublingCount =
+        Math.max(0, (double) (nowNs - joinStartNs) / LIMIT_DOUBLING_INTERVAL_NS - 1);
+    latencyLimitNs =
+        Math.min(MAX_LATENCY_LIMIT_NS, ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount));
     while (!recentReads.isEmpty()
         && (recentReads.element().latencyNs < latencyLimitNs
             || (double) (nowNs - recentReads.element().startNs) >= latencyLimitNs)) {

@@ -33,7 +33,12 @@ public final class ReadSampler {
 
   /** The counts are cumulative, and {@code timeNs} is on the sampling process's clock. */
   record Sample(
-      long timeNs, long readCount, long missCount, long lateMissCount, long unansweredCount, List<CallKey> reads) {}
+      long timeNs,
+      long readCount,
+      long missCount,
+      long lateMissCount,
+      long unansweredCount,
+      List<CallKey> reads) {}
 
   private final Clock clock;
   private final Set<String> replayableEndpoints = ConcurrentHashMap.newKeySet();
@@ -106,7 +111,13 @@ public final class ReadSampler {
         }
       }
     }
-    return new Sample(nowNs, endIndex, missCount.get(), lateMissCount.get(), endIndex - answeredCount.get(), sampledReads);
+    return new Sample(
+        nowNs,
+        endIndex,
+        missCount.get(),
+        lateMissCount.get(),
+        endIndex - answeredCount.get(),
+        sampledReads);
   }
 
   void tick(long nowNs) {
