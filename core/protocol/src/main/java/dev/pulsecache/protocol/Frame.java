@@ -17,7 +17,7 @@ public sealed interface Frame {
    * @param traceContext W3C trace context, opaque to the protocol and hidden from handlers
    * @param clockSample saves a frame of its own if present
    * @param criticalityRank the criticality of the client's request, from 0 (the default) to {@link
-   *     #MAX_CRITICALITY_RANK}. It affects only which calls an overloaded process sheds.
+   *     #MAX_CRITICALITY_RANK}. It affects only which calls a busy process runs first or sheds.
    */
   record Request(
       long requestId,

@@ -4,8 +4,6 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.internal.ThreadExecutorMap;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -35,7 +33,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Thread owner;
 
   // Confined to the owner.
-  private final Queue<PreemptibleTask> preemptibleTasks = new ArrayDeque<>();
+  private final RankedQueue<PreemptibleTask> preemptibleTasks = new RankedQueue<>();
   private Runnable ownerChangeListener = () -> {};
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
@@ -80,7 +78,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   }
 
   void addPreemptibleTask(PreemptibleTask task) {
-    preemptibleTasks.add(task);
+    preemptibleTasks.add(task, task.getRank());
   }
 
   @Override
@@ -165,7 +163,9 @@ final class NettyLoop extends SingleThreadIoEventLoop {
         runPreemptibleTask(preemptibleTasks.remove());
         if (isPreempted) {
           return;
-        } else if (preemptibleTasks.isEmpty()) {
+        }
+        // Ordinary tasks have no rank, so they must not accumulate behind the preemptible ones.
+        if (hasTasks()) {
           runAllTasks(TASK_QUANTUM_NS);
         }
       }

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
  * thread, and the loop continues on a new one.
  */
 public interface PreemptibleTask {
+  /** Returns the task's rank in the loop's {@link RankedQueue}. */
+  default int getRank() {
+    return 0;
+  }
+
   /** Returns the code to run now, or null to run nothing. Called on the loop. */
   @Nullable Runnable prepareRun();
 

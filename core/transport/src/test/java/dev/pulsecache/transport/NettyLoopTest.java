@@ -7,9 +7,47 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class NettyLoopTest {
+  private record RankedTask(int rank, Runnable code) implements PreemptibleTask {
+    @Override
+    public int getRank() {
+      return rank;
+    }
+
+    @Override
+    public @Nullable Runnable prepareRun() {
+      code.run();
+      return null;
+    }
+
+    @Override
+    public void finishRun() {}
+
+    @Override
+    public void handlePreemption() {}
+  }
+
+  @Test
+  void runsHigherRankAndItsOrdinaryTasksBeforeBacklog() {
+    var backlogRunCount = new AtomicInteger();
+    var precedingRunCount = new CompletableFuture<Integer>();
+    try (var loop = new EpollLoop("test")) {
+      Runnable call = () -> precedingRunCount.complete(backlogRunCount.get());
+      loop.execute(
+          () -> {
+            for (int index = 0; index < 1000; index++) {
+              loop.executePreemptibly(new RankedTask(0, backlogRunCount::incrementAndGet));
+            }
+            loop.executePreemptibly(new RankedTask(1, () -> loop.execute(call)));
+          });
+
+      assertThat(precedingRunCount).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(0);
+    }
+  }
+
   @Test
   void continuesAfterOwnerThreadFailsToStart() {
     var startCount = new AtomicInteger();

@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 
 /** Drives a {@link Coalescer}, and checks every outcome that it delivers (R11). */
 final class CheckedCoalescer {
+  /** One read in this many has a higher rank. */
+  private static final int HIGH_RANK_PERIOD = 8;
+
   private record Read(CallNode call, long sequence, int startVersion, Consumer<Outcome> listener) {}
 
   /** An execution whose outcome is being delivered. */
@@ -40,6 +43,11 @@ final class CheckedCoalescer {
             coalescer.complete(execution, outcome);
             completions.pop();
           });
+    }
+
+    @Override
+    public int getRank(Read read) {
+      return read.sequence() % HIGH_RANK_PERIOD == 0 ? 1 : 0;
     }
 
     @Override

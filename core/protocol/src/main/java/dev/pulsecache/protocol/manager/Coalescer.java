@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * slow, so a stalled execution does not stall later reads. The delay doubles with each concurrent
  * execution.
  *
+ * <p>An execution has the rank of its first read, which is the highest of its reads. A read of a
+ * higher rank starts the next execution at once, because the running one may be behind a backlog.
+ *
  * @param <R> the driver's representation of a waiting read
  */
 public final class Coalescer<R> {
@@ -39,6 +42,11 @@ public final class Coalescer<R> {
     void start(Execution<R> execution);
 
     void deliver(R read, Outcome outcome);
+
+    /** Returns the read's {@link Frame.Request#criticalityRank}. */
+    default int getRank(R read) {
+      return 0;
+    }
   }
 
   /** One execution and the reads that began before it. */
@@ -74,6 +82,10 @@ public final class Coalescer<R> {
     final CallKey key;
     List<R> lateReads = List.of();
     int executionCount;
+
+    /** That of the newest execution, or 0 if an execution has ended since it started. */
+    int rank;
+
     long initialDelayNs = INITIAL_DELAY_NS;
     long nextStartNs;
 
@@ -111,8 +123,11 @@ public final class Coalescer<R> {
       int doublings = Math.min(group.executionCount - 1, MAX_DELAY_DOUBLINGS);
       group.nextStartNs = clock.getMonotonicNs() + (group.initialDelayNs << doublings);
     }
-    group.lateReads.add(read);
-    if (group.initialDelayNs < INITIAL_DELAY_NS && clock.getMonotonicNs() >= group.nextStartNs) {
+    int rank = driver.getRank(read);
+    boolean isHighest = group.lateReads.isEmpty() || rank > driver.getRank(group.lateReads.getFirst());
+    group.lateReads.add(isHighest ? 0 : group.lateReads.size(), read);
+    if (rank > group.rank
+        || (group.initialDelayNs < INITIAL_DELAY_NS && clock.getMonotonicNs() >= group.nextStartNs)) {
       start(group, takeLateReads(group));
     }
   }
@@ -122,8 +137,11 @@ public final class Coalescer<R> {
     CallKey key = execution.key;
     Group<R> group = execution.group;
     List<R> lateReads = group == null ? List.of() : takeLateReads(group);
-    if (group != null && --group.executionCount == 0) {
-      groups.remove(key);
+    if (group != null) {
+      group.rank = 0;
+      if (--group.executionCount == 0) {
+        groups.remove(key);
+      }
     }
     if (!isShareable(outcome)) {
       unshareableEndpoints.add(key.getEndpoint());
@@ -198,6 +216,7 @@ public final class Coalescer<R> {
 
   private void start(Group<R> group, List<R> reads) {
     group.executionCount++;
+    group.rank = driver.getRank(reads.getFirst());
     driver.start(new Execution<>(group.key, reads, group));
   }
 

@@ -28,6 +28,11 @@ class CoalescerTest implements Coalescer.Driver<String> {
     answeredReads.add(read);
   }
 
+  @Override
+  public int getRank(String read) {
+    return read.startsWith("high") ? 1 : 0;
+  }
+
   @BeforeEach
   void submitReads() {
     List.of("a", "b", "c").forEach(read -> coalescer.submit(KEY, read));
@@ -83,6 +88,34 @@ class CoalescerTest implements Coalescer.Driver<String> {
 
       assertThat(executions).hasSize(stalledCount + 1);
     }
+  }
+
+  @Test
+  void readOfHigherRankStartsOneExecutionAtOnce() {
+    coalescer.submit(KEY, "high-1");
+    coalescer.submit(KEY, "high-2");
+
+    assertThat(executions).hasSize(2);
+    assertThat(executions.getLast().getReads()).containsExactly("high-1", "b", "c");
+  }
+
+  @Test
+  void lateReadOfHighestRankLeadsTheNextExecution() {
+    List.of("high-1", "d", "high-2").forEach(read -> coalescer.submit(KEY, read));
+
+    completeUnsaved(UnsavedReason.WRITE_IN_PROGRESS);
+
+    assertThat(executions.getLast().getReads()).containsExactly("high-2", "d");
+  }
+
+  @Test
+  void finishedExecutionLendsItsRankToNoOther() {
+    coalescer.submit(KEY, "high-1");
+    completeUnsaved(UnsavedReason.WRITE_IN_PROGRESS);
+
+    coalescer.submit(KEY, "high-2");
+
+    assertThat(executions.getLast().getReads()).containsExactly("high-2");
   }
 
   private void submitTwoReads10MsApart() {

@@ -346,6 +346,11 @@ public final class Caller {
     public void deliver(Call<?> call, Outcome outcome) {
       call.complete(outcome);
     }
+
+    @Override
+    public int getRank(Call<?> call) {
+      return call.scope.policy.criticalityRank();
+    }
   }
 
   /** Returns the version whose formats this process may write. Thread-safe. */

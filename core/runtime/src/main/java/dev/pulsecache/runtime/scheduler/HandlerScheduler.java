@@ -1,6 +1,8 @@
 package dev.pulsecache.runtime.scheduler;
 
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.transport.IoLoop;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * started or resumed the thread there, its endpoint's slices are short, and the iteration's time
  * budget is not used up. If it overruns, the loop moves to another thread. Every other slice runs
  * in its endpoint's {@link WorkerQueue}. A thread that is woken by a lock, a timer or I/O never
- * waits for the loop, so the loop cannot deadlock by blocking on the same lock.
+ * waits for the loop, so the loop cannot deadlock by blocking on the same lock. Both queues are
+ * ordered by criticality rank.
  */
 public final class HandlerScheduler {
   private static final int ITERATION_BUDGET_NS = 5_000_000;
@@ -32,8 +35,8 @@ public final class HandlerScheduler {
   private final SliceTimer timer = new SliceTimer();
   private @Nullable ThreadStopwatch budgetStopwatch;
   private boolean isBudgetExhausted;
-  private int waitingSliceCount;
-  private long lastWaitNs;
+  private final int[] waitingSliceCountsByRank = new int[Frame.Request.MAX_CRITICALITY_RANK + 1];
+  private final long[] lastWaitsNsByRank = new long[waitingSliceCountsByRank.length];
   private long inlineSliceCount;
   private long preemptedSliceCount;
 
@@ -62,22 +65,27 @@ public final class HandlerScheduler {
   }
 
   /**
-   * Returns how long slices currently wait for the event loop. The loop runs its timers between
-   * batches of slices, so they stay on time however long this queue is.
+   * Returns the longest current wait of any rank's slices for the event loop. The loop runs its
+   * timers between slices, so they stay on time however long this queue is.
    */
   public long getLoopDelayNs() {
-    return waitingSliceCount == 0 ? 0 : lastWaitNs;
+    return Arrays.stream(lastWaitsNsByRank).max().orElseThrow();
+  }
+
+  /** Returns how long slices of {@code rank} currently wait for the event loop or a worker. */
+  public long getDelayNs(EndpointSchedule schedule, int rank) {
+    return Math.max(lastWaitsNsByRank[rank], schedule.workerQueue.getDelayNs(rank));
   }
 
   void submitToLoop(HandlerThread thread) {
-    waitingSliceCount++;
+    waitingSliceCountsByRank[thread.getRank()]++;
     loop.executePreemptibly(thread);
   }
 
   /** Takes a slice of {@link #submitToLoop}, and returns whether it may run on the loop now. */
-  boolean tryStartInlineSlice(SliceProfile profile, long submitNs) {
+  boolean tryStartInlineSlice(SliceProfile profile, int rank, long submitNs) {
     long nowNs = System.nanoTime();
-    lastWaitNs = --waitingSliceCount == 0 ? 0 : nowNs - submitNs;
+    lastWaitsNsByRank[rank] = --waitingSliceCountsByRank[rank] == 0 ? 0 : nowNs - submitNs;
     if (isBudgetExhausted || !profile.isShort(nowNs)) {
       return false;
     }
@@ -107,8 +115,8 @@ public final class HandlerScheduler {
     budgetStopwatch = null; // It belongs to the previous thread.
   }
 
-  void submitToWorker(Runnable continuation, EndpointSchedule schedule) {
+  void submitToWorker(Runnable continuation, EndpointSchedule schedule, int rank) {
     workerSliceCount.increment();
-    schedule.workerQueue.addSlice(continuation);
+    schedule.workerQueue.addSlice(continuation, rank);
   }
 }

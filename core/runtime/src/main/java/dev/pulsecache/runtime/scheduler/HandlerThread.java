@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class HandlerThread implements Executor, PreemptibleTask {
   private final HandlerScheduler scheduler;
   private final EndpointSchedule schedule;
+  private final int rank;
   private final Thread thread;
 
   /** The next slice, while it waits for the event loop. Confined to the event loop. */
@@ -21,8 +22,10 @@ public final class HandlerThread implements Executor, PreemptibleTask {
   /** The loop's thread while it is in {@link #start} or {@link #resume}. Others read it racily. */
   private @Nullable Thread submitter;
 
+  /** Creates a thread whose slices overtake those of a lower criticality {@code rank}. */
   public HandlerThread(
-      HandlerScheduler scheduler, EndpointSchedule schedule, String name, Runnable task) {
+      HandlerScheduler scheduler, EndpointSchedule schedule, int rank, String name, Runnable task) {
+    this.rank = rank;
     this.scheduler = scheduler;
     this.schedule = schedule;
     this.thread = VirtualThreads.createThread(this, name, task);
@@ -65,16 +68,21 @@ public final class HandlerThread implements Executor, PreemptibleTask {
       submitNs = System.nanoTime();
       scheduler.submitToLoop(this);
     } else {
-      scheduler.submitToWorker(runnableContinuation, schedule);
+      scheduler.submitToWorker(runnableContinuation, schedule, rank);
     }
   }
 
   @Override
+  public int getRank() {
+    return rank;
+  }
+
+  @Override
   public @Nullable Runnable prepareRun() {
-    if (scheduler.tryStartInlineSlice(schedule.profile, submitNs)) {
+    if (scheduler.tryStartInlineSlice(schedule.profile, rank, submitNs)) {
       return continuation;
     }
-    scheduler.submitToWorker(requireNonNull(continuation), schedule);
+    scheduler.submitToWorker(requireNonNull(continuation), schedule, rank);
     return null;
   }
 

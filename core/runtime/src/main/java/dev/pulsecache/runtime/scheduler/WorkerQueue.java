@@ -1,16 +1,16 @@
 package dev.pulsecache.runtime.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.ArrayDeque;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.transport.RankedQueue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one endpoint's slices on worker threads, in arrival order. Thread-safe.
+ * Runs one endpoint's slices on worker threads, in the order of a {@link RankedQueue}. Thread-safe.
  *
  * <p>Endpoints share idle threads but no queue, so the operating system divides the cores among
  * them and none waits for another's slices. One endpoint uses one thread per core. A thread whose
@@ -33,7 +33,7 @@ final class WorkerQueue {
   private final Executor executor;
 
   @GuardedBy("this")
-  private final Queue<Slice> slices = new ArrayDeque<>();
+  private final RankedQueue<Slice> slices = new RankedQueue<>();
 
   @GuardedBy("this")
   private final List<Worker> workers = new ArrayList<>();
@@ -50,11 +50,11 @@ final class WorkerQueue {
     this.profile = profile;
   }
 
-  void addSlice(Runnable continuation) {
+  void addSlice(Runnable continuation, int rank) {
     long nowNs = System.nanoTime();
     Worker worker;
     synchronized (this) {
-      slices.add(new Slice(continuation, nowNs));
+      slices.add(new Slice(continuation, nowNs), rank);
       hasSlices = true;
       worker = addWorkerIfAllowed(nowNs);
     }
@@ -72,11 +72,31 @@ final class WorkerQueue {
     Worker worker;
     long delayNs;
     synchronized (this) {
-      delayNs = slices.isEmpty() ? 0 : nowNs - slices.element().submitNs;
+      delayNs = getMaxDelayNs(nowNs);
       worker = addWorkerIfAllowed(nowNs);
     }
     if (worker != null) {
       startWorker(worker);
+    }
+    return delayNs;
+  }
+
+  /** Returns how long the oldest slice of {@code rank} has waited. */
+  synchronized long getDelayNs(int rank) {
+    return getDelayNs(rank, System.nanoTime());
+  }
+
+  @GuardedBy("this")
+  private long getDelayNs(int rank, long nowNs) {
+    Slice oldest = slices.peek(rank);
+    return oldest == null ? 0 : nowNs - oldest.submitNs;
+  }
+
+  @GuardedBy("this")
+  private long getMaxDelayNs(long nowNs) {
+    long delayNs = 0;
+    for (int rank = 0; rank <= Frame.Request.MAX_CRITICALITY_RANK; rank++) {
+      delayNs = Math.max(delayNs, getDelayNs(rank, nowNs));
     }
     return delayNs;
   }
@@ -108,7 +128,7 @@ final class WorkerQueue {
   /** Waking a thread costs more than a short slice, so those share a worker. */
   @GuardedBy("this")
   private boolean areWorkersSufficient(long nowNs) {
-    return nowNs - slices.element().submitNs < MAX_SHARED_DELAY_NS
+    return getMaxDelayNs(nowNs) < MAX_SHARED_DELAY_NS
         && (long) profile.getMeanNs() * slices.size()
             < BACKLOG_PER_WORKER_NS * countActiveWorkers(nowNs);
   }
@@ -126,7 +146,7 @@ final class WorkerQueue {
   private synchronized @Nullable Slice takeSlice(Worker worker, long nowNs) {
     worker.sliceStartNs = nowNs;
     boolean isSurplus = workers.size() > PARALLELISM && countActiveWorkers(nowNs) > PARALLELISM;
-    Slice slice = isSurplus ? null : slices.poll();
+    Slice slice = isSurplus || slices.isEmpty() ? null : slices.remove();
     hasSlices = !slices.isEmpty();
     if (slice == null) {
       workers.remove(worker);

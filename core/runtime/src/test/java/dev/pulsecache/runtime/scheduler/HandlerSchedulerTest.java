@@ -35,7 +35,7 @@ class HandlerSchedulerTest {
           body.run();
           description.complete(Thread.currentThread().toString());
         };
-    loop.execute(() -> new HandlerThread(scheduler, schedule, "handler", task).start());
+    loop.execute(() -> new HandlerThread(scheduler, schedule, 0, "handler", task).start());
     return description.join().endsWith("@test-loop");
   }
 
@@ -68,9 +68,9 @@ class HandlerSchedulerTest {
     var lastRun = new CompletableFuture<Boolean>();
     loop.execute(
         () -> {
-          new HandlerThread(scheduler, schedule, "first", () -> {}).start();
+          new HandlerThread(scheduler, schedule, 0, "first", () -> {}).start();
           loop.executePreemptibly(new DelayProbe(scheduler, delayNs));
-          new HandlerThread(scheduler, schedule, "last", () -> lastRun.complete(true)).start();
+          new HandlerThread(scheduler, schedule, 0, "last", () -> lastRun.complete(true)).start();
           for (long startNs = System.nanoTime(); System.nanoTime() - startNs < 50_000_000; ) {
             Thread.onSpinWait();
           }
@@ -143,7 +143,7 @@ class HandlerSchedulerTest {
     runUntilInline();
     try {
       for (int index = 1; index <= sliceCount; index++) {
-        loop.execute(() -> new HandlerThread(scheduler, schedule, "spin", spin).start());
+        loop.execute(() -> new HandlerThread(scheduler, schedule, 0, "spin", spin).start());
       }
       Awaitility.await().forever().until(() -> startedCount.get() == sliceCount);
       assertThat(loop.submit(scheduler::getPreemptedSliceCount).join()).isPositive();

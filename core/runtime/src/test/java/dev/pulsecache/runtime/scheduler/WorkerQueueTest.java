@@ -3,11 +3,26 @@ package dev.pulsecache.runtime.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class WorkerQueueTest {
+  @Test
+  void runsSliceOfHigherRankBeforeBacklog() {
+    List<Runnable> workers = new ArrayList<>();
+    List<Integer> ranks = new ArrayList<>();
+    var queue = new WorkerQueue(new EndpointSchedule().profile, workers::add);
+    List.of(0, 0, 1).forEach(rank -> queue.addSlice(() -> ranks.add(rank), rank));
+    assertThat(queue.getDelayNs(2)).isZero();
+
+    workers.getFirst().run();
+
+    assertThat(ranks).containsExactly(1, 0, 0);
+  }
+
   @Test
   void runsSlicesAfterThreadLimitEnds() {
     var isAtLimit = new AtomicBoolean(true);
@@ -22,7 +37,7 @@ class WorkerQueueTest {
               worker.run();
             });
     for (int index = 0; index < 1000; index++) {
-      assertThatNoException().isThrownBy(() -> queue.addSlice(runCount::incrementAndGet));
+      assertThatNoException().isThrownBy(() -> queue.addSlice(runCount::incrementAndGet, 0));
     }
 
     isAtLimit.set(false);

@@ -98,7 +98,7 @@ public final class FunctionRunner {
     Run(Task task) {
       this.task = task;
       String name = task.getFunctionName();
-      this.thread = new HandlerThread(scheduler, getState(name).schedule, name, this);
+      this.thread = new HandlerThread(scheduler, getState(name).schedule, /* rank= */ 0, name, this);
     }
 
     @Override
