@@ -111,7 +111,7 @@ final class GatewayClient {
     return balancer.partitions.isUnreachable(gateway);
   }
 
-  /** At the pool's size limit, requests wait in order, and the wait counts as latency. */
+  /** At the pool's size limit, requests wait by criticality, and the wait counts as latency. */
   private ConnectionPool createPool(Address gateway) {
     return new ConnectionPool(
         loop,

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.load;
 
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.bench.service.CallResult;
 import dev.pulsecache.bench.service.JsonResultCodec;
 import dev.pulsecache.checker.history.Invocation;
@@ -33,6 +34,11 @@ final class GatewayRequest extends PooledRequest {
     ByteBuf message = ByteBufUtil.writeAscii(allocator, formatRequest(attempt.invocation));
     attempt.sentNs = client.clock.getTimeNs();
     return message;
+  }
+
+  @Override
+  protected int getPriority() {
+    return attempt.invocation.endpoint().criticality().compareTo(Criticality.NORMAL);
   }
 
   @Override

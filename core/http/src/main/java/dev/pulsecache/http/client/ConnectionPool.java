@@ -7,16 +7,18 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
  * Keep-alive connections to one HTTP/1.1 server. The pool grows whenever a request finds no idle
- * connection; at its size limit, requests wait in order. It neither retries nor times out a
+ * connection; at its size limit, requests wait by priority and then in order. It neither retries nor times out a
  * request. Confined to the event loop, except for the constructor.
  */
 public final class ConnectionPool {
@@ -39,10 +41,15 @@ public final class ConnectionPool {
   /** The most recently used connection is last. */
   private final Deque<ClientConnection> idleConnections = new ArrayDeque<>();
 
-  private final Queue<PooledRequest> waitingRequests = new ArrayDeque<>();
+  private final Queue<PooledRequest> waitingRequests =
+      new PriorityQueue<>(
+          Comparator.comparingInt(PooledRequest::getPriority)
+              .reversed()
+              .thenComparingLong(request -> request.waitSequence));
   private final IoLoop.Timer timer;
   private int connectingCount;
   private int generation;
+  private long waitCount;
 
   /**
    * Opens no connection.
@@ -71,6 +78,7 @@ public final class ConnectionPool {
     if (connection != null) {
       connection.sendRequest(request);
     } else {
+      request.waitSequence = waitCount++;
       waitingRequests.add(request);
       openConnectionIfNeeded();
     }

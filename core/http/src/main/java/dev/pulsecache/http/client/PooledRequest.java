@@ -13,9 +13,15 @@ import org.jspecify.annotations.Nullable;
 public abstract class PooledRequest {
   @Nullable ClientConnection connection;
   boolean isDone;
+  long waitSequence;
 
   /** Returns the whole message. Called just before it is written. */
   protected abstract ByteBuf encodeMessage(ByteBufAllocator allocator);
+
+  /** While the request waits for a connection, it overtakes those of a lower priority. */
+  protected int getPriority() {
+    return 0;
+  }
 
   protected boolean isHead() {
     return false;
