@@ -18,8 +18,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Keep-alive connections to one HTTP/1.1 server. The pool grows whenever a request finds no idle
- * connection; at its size limit, requests wait by priority and then in order. It neither retries nor times out a
- * request. Confined to the event loop, except for the constructor.
+ * connection; at its size limit, requests wait by priority and then in order. It neither retries
+ * nor times out a request. Confined to the event loop, except for the constructor.
  */
 public final class ConnectionPool {
   public static final int MAX_HEADER_BYTES = 64 * 1024;

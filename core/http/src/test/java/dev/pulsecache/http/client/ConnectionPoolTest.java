@@ -39,12 +39,14 @@ class ConnectionPoolTest {
     server.start();
     try (var loop = new EpollLoop("test-loop")) {
       var pool =
-          new ConnectionPool(loop, ChannelFactory.LOOPBACK, server.getAddress(), TIMEOUT, 1, () -> 1);
+          new ConnectionPool(
+              loop, ChannelFactory.LOOPBACK, server.getAddress(), TIMEOUT, 1, () -> 1);
       List<Request> requests = Stream.of(1, 2, 11, 3, 12).map(Request::new).toList();
 
       loop.execute(() -> requests.forEach(pool::sendRequest));
 
-      assertThat(requests).allSatisfy(request -> assertThat(request.status).succeedsWithin(TIMEOUT));
+      assertThat(requests)
+          .allSatisfy(request -> assertThat(request.status).succeedsWithin(TIMEOUT));
       assertThat(paths).containsExactly("/11", "/12", "/1", "/2", "/3");
     } finally {
       server.stop(0);

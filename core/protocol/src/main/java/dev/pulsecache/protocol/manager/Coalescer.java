@@ -124,10 +124,12 @@ public final class Coalescer<R> {
       group.nextStartNs = clock.getMonotonicNs() + (group.initialDelayNs << doublings);
     }
     int rank = driver.getRank(read);
-    boolean isHighest = group.lateReads.isEmpty() || rank > driver.getRank(group.lateReads.getFirst());
+    boolean isHighest =
+        group.lateReads.isEmpty() || rank > driver.getRank(group.lateReads.getFirst());
     group.lateReads.add(isHighest ? 0 : group.lateReads.size(), read);
     if (rank > group.rank
-        || (group.initialDelayNs < INITIAL_DELAY_NS && clock.getMonotonicNs() >= group.nextStartNs)) {
+        || (group.initialDelayNs < INITIAL_DELAY_NS
+            && clock.getMonotonicNs() >= group.nextStartNs)) {
       start(group, takeLateReads(group));
     }
   }

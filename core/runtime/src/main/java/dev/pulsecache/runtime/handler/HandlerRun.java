@@ -101,7 +101,12 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     this.cancellations = services.caller().getCancellations();
     this.listener = listener;
     this.thread =
-        new HandlerThread(services.scheduler(), endpoint.schedule, policy.criticalityRank(), endpoint.getName(), this);
+        new HandlerThread(
+            services.scheduler(),
+            endpoint.schedule,
+            policy.criticalityRank(),
+            endpoint.getName(),
+            this);
     this.scope =
         new CallScope(services.caller(), thread, policy, endpoint.memoryShare.openAccount());
     this.context = new HandlerContext(services, scope, this);

@@ -98,7 +98,8 @@ public final class FunctionRunner {
     Run(Task task) {
       this.task = task;
       String name = task.getFunctionName();
-      this.thread = new HandlerThread(scheduler, getState(name).schedule, /* rank= */ 0, name, this);
+      this.thread =
+          new HandlerThread(scheduler, getState(name).schedule, /* rank= */ 0, name, this);
     }
 
     @Override
