@@ -76,7 +76,7 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
 
   private static List<ComparedField> inspectClass(Class<?> type) {
     JavaType javaType = CanonicalJson.MAPPER.constructType(type);
-    BeanDescription description = JacksonContexts.describeEncoding(javaType);
+    BeanDescription description = JacksonInternals.describeEncoding(javaType);
     Map<String, BeanPropertyDefinition> properties = new HashMap<>();
     description
         .findProperties()

@@ -82,7 +82,7 @@ final class Fingerprints {
     return isJson
         ? fields
             + joinSorted(
-                JacksonContexts.describeEncoding(javaType).findProperties().stream()
+                JacksonInternals.describeEncoding(javaType).findProperties().stream()
                     .filter(BeanPropertyDefinition::couldSerialize)
                     .map(BeanPropertyDefinition::getName))
         : fields;

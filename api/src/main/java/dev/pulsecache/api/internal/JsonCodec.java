@@ -87,7 +87,7 @@ public final class JsonCodec<T> implements Codec<T> {
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
     if (type.isRecord()) {
       Map<String, String> jsonNames = new HashMap<>();
-      JacksonContexts.createDecodingContext()
+      JacksonInternals.createDecodingContext()
           .introspectBeanDescription(reader.getValueType())
           .findProperties()
           .forEach(property -> jsonNames.put(property.getInternalName(), property.getName()));

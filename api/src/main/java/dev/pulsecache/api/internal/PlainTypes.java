@@ -124,7 +124,7 @@ final class PlainTypes {
             .map(RecordComponent::getName)
             .collect(toSet());
     List<BeanPropertyDefinition> properties =
-        JacksonContexts.describeEncoding(type).findProperties().stream()
+        JacksonInternals.describeEncoding(type).findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
             .toList();
     return properties.size() == names.size()
@@ -134,9 +134,10 @@ final class PlainTypes {
                 property ->
                     names.contains(property.getName())
                         && property.getAccessor().getName().equals(property.getName()))
-        && (Object) JacksonContexts.createEncodingContext().findValueSerializer(type)
+        && (Object) JacksonInternals.createEncodingContext().findValueSerializer(type)
             instanceof BeanSerializerBase
-        && (Object) JacksonContexts.createDecodingContext().findNonContextualValueDeserializer(type)
+        && (Object)
+                JacksonInternals.createDecodingContext().findNonContextualValueDeserializer(type)
             instanceof BeanDeserializerBase;
   }
 

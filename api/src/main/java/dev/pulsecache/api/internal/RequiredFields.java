@@ -24,7 +24,6 @@ import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
-import tools.jackson.databind.deser.impl.NullsFailProvider;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.introspect.AnnotatedMember;
@@ -75,10 +74,7 @@ final class RequiredFields extends ValueDeserializerModifier {
     properties.stream()
         .filter(createRequirement(description))
         .forEach(
-            property ->
-                builder.addOrReplaceProperty(
-                    property.withNullProvider(NullsFailProvider.constructForProperty(property)),
-                    true));
+            property -> builder.addOrReplaceProperty(JacksonInternals.rejectNulls(property), true));
     return builder;
   }
 

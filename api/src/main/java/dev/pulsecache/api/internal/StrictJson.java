@@ -101,7 +101,7 @@ final class StrictJson {
         DeserializationConfig config,
         BeanDescription.Supplier description,
         BeanDeserializerBuilder builder) {
-      JacksonContexts.describeEncoding(description.getType()).findProperties().stream()
+      JacksonInternals.describeEncoding(description.getType()).findProperties().stream()
           .filter(property -> !builder.hasProperty(property.getFullName()))
           .forEach(property -> builder.addIgnorable(property.getName()));
       return builder;

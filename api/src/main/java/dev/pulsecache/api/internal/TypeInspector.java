@@ -33,7 +33,6 @@ import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
-import tools.jackson.databind.jsontype.impl.AsDeductionTypeDeserializer;
 import tools.jackson.databind.ser.jdk.JDKKeySerializers;
 
 /**
@@ -47,8 +46,8 @@ final class TypeInspector {
   /** The same class has one more field where it is a polymorphic subtype. */
   private record BeanKey(JavaType type, @Nullable String typeProperty) {}
 
-  private final DeserializationContext decoding = JacksonContexts.createDecodingContext();
-  private final SerializationContext encoding = JacksonContexts.createEncodingContext();
+  private final DeserializationContext decoding = JacksonInternals.createDecodingContext();
+  private final SerializationContext encoding = JacksonInternals.createEncodingContext();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<BeanKey, Integer> beanIndexes = new HashMap<>();
   private final Class<?> rootType;
@@ -152,8 +151,7 @@ final class TypeInspector {
     String typeProperty = hasProperty ? ids.getPropertyName() : null;
     Map<String, Integer> indexesById = new TreeMap<>();
     JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
-    boolean isDeduced =
-        ids.getTypeInclusion() == null || ids instanceof AsDeductionTypeDeserializer;
+    boolean isDeduced = ids.getTypeInclusion() == null || JacksonInternals.deducesType(ids);
     List<NamedType> subtypes =
         new ArrayList<>(
             decoding
@@ -361,7 +359,7 @@ final class TypeInspector {
 
   /** Returns the names that the type ignores on purpose, which a write removes from a row. */
   static List<String> listDroppedNames(JavaType type) {
-    DeserializationContext decoding = JacksonContexts.createDecodingContext();
+    DeserializationContext decoding = JacksonInternals.createDecodingContext();
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.
     List<String> names = new ArrayList<>(description.getIgnoredPropertyNames());

@@ -193,8 +193,11 @@ public final class ApplicationCode {
     return instrumentation;
   }
 
-  /** A class that lacks an optional dependency never runs, and would fail the retransformation. */
-  private static boolean canLink(Class<?> type) {
+  /**
+   * Returns false for a class that lacks an optional dependency, and so would fail a
+   * retransformation. Also returns false if only the parameter type of a constructor is missing.
+   */
+  public static boolean canLink(Class<?> type) {
     try {
       var _ = type.getConstructors(); // Links the class without initializing it.
       return true;

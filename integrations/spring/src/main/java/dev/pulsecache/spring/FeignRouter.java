@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.spring.client.ClusterCalls;
 import dev.pulsecache.spring.web.SpringHeaders;
 import feign.Capability;
 import feign.Client;

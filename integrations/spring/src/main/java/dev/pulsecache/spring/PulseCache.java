@@ -1,5 +1,8 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.spring.tracking.MissCause;
+import dev.pulsecache.spring.tracking.ScopedTask;
+import dev.pulsecache.spring.tracking.TrackingScope;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 

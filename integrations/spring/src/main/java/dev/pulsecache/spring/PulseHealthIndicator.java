@@ -1,6 +1,8 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.postgres.PostgresTracker;
+import dev.pulsecache.spring.node.EmbeddedNode;
+import dev.pulsecache.spring.tracking.Agent;
 import java.util.Optional;
 import org.springframework.boot.health.contributor.Health;
 import org.springframework.boot.health.contributor.HealthIndicator;

@@ -1,5 +1,8 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.spring.client.Credentials;
+import dev.pulsecache.spring.node.EmbeddedNode;
+import dev.pulsecache.spring.shared.SharedField;
 import java.util.Set;
 import org.springframework.context.ApplicationEvent;
 import org.springframework.context.event.SmartApplicationListener;

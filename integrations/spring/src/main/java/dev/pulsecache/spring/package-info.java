@@ -2,16 +2,9 @@
  * The Spring Boot starter. Applications use {@link dev.pulsecache.spring.PulseCacheable} and {@link
  * dev.pulsecache.spring.PulseCache}.
  *
- * <p>The subpackages are internal, and may change in any release. The classes that share the state
- * of a tracked run are package-private. Read each part from its first class:
- *
- * <ul>
- *   <li>Start-up: {@code PulseAutoConfiguration}, {@code EmbeddedNode}
- *   <li>A cached call: {@code CachedMethod}, {@code MethodCall}, {@code MethodRun}
- *   <li>Its inputs: {@code TrackingScope}, {@code RecordedInputs}, {@code ObservedConnection}
- *   <li>Instrumentation: {@code Agent}, {@code HookListeners}
- *   <li>Calls between services: {@code ClusterCalls}, {@code LinkServer}
- * </ul>
+ * <p>The subpackages are internal, and may change in any release. {@code PulseAutoConfiguration}
+ * connects them. A call enters {@code method}, which runs it in a scope of {@code tracking}. Its
+ * queries pass {@code jdbc}, its calls {@code client}, and its reads of fields {@code shared}.
  */
 @NullMarked
 package dev.pulsecache.spring;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.spring.instrumentation.Hook;
 import dev.pulsecache.spring.instrumentation.HookTarget;
+import dev.pulsecache.spring.tracking.Agent;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

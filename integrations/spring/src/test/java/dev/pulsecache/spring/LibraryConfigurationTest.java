@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.pulsecache.spring.shared.BoundCollections;
+import dev.pulsecache.spring.shared.RunChecker;
+import dev.pulsecache.spring.shared.SharedSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

@@ -19,6 +19,7 @@ import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
+import dev.pulsecache.spring.node.EmbeddedNode;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
 import java.sql.Connection;

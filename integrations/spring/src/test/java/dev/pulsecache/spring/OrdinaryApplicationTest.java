@@ -10,6 +10,8 @@ import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.postgres.PostgresSchema;
 import dev.pulsecache.postgres.PostgresServer;
 import dev.pulsecache.rental.RentalApplication;
+import dev.pulsecache.spring.shared.BoundCollections;
+import dev.pulsecache.spring.shared.RunChecker;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.Connection;

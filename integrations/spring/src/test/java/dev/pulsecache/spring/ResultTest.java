@@ -10,6 +10,8 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.spring.method.MethodValidator;
+import dev.pulsecache.spring.node.EmbeddedNode;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.validation.ConstraintViolationException;
 import java.lang.reflect.Method;

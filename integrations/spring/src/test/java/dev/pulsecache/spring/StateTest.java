@@ -9,6 +9,7 @@ import static dev.pulsecache.spring.TestServices.front;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.spring.node.EmbeddedNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;

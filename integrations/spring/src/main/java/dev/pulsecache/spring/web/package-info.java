@@ -1,4 +1,7 @@
-/** Internal. Servlet filters and Spring MVC helpers that do not depend on a tracked run. */
+/**
+ * Internal. Serves requests: servlet filters, Spring MVC helpers, and {@code LinkServer} for the
+ * requests of other services.
+ */
 @NullMarked
 package dev.pulsecache.spring.web;
 

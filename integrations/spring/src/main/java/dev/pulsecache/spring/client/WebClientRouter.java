@@ -1,0 +1,156 @@
+package dev.pulsecache.spring.client;
+
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.spring.tracking.ScopedTask;
+import dev.pulsecache.spring.web.SpringHeaders;
+import java.io.IOException;
+import java.net.HttpCookie;
+import java.net.URI;
+import java.util.function.Function;
+import org.reactivestreams.Publisher;
+import org.springframework.core.io.buffer.DataBuffer;
+import org.springframework.core.io.buffer.DataBufferFactory;
+import org.springframework.core.io.buffer.DataBufferUtils;
+import org.springframework.core.io.buffer.DefaultDataBufferFactory;
+import org.springframework.http.HttpHeaders;
+import org.springframework.http.HttpMethod;
+import org.springframework.http.HttpStatusCode;
+import org.springframework.http.ResponseCookie;
+import org.springframework.http.client.reactive.AbstractClientHttpRequest;
+import org.springframework.http.client.reactive.AbstractClientHttpResponse;
+import org.springframework.http.client.reactive.ClientHttpConnector;
+import org.springframework.http.client.reactive.ClientHttpRequest;
+import org.springframework.http.client.reactive.ClientHttpResponse;
+import org.springframework.util.LinkedMultiValueMap;
+import org.springframework.util.MultiValueMap;
+import reactor.core.publisher.Flux;
+import reactor.core.publisher.Mono;
+
+/**
+ * Sends a {@code WebClient} request whose host is a service of the cluster over a link. The call
+ * and the operators after it run on a virtual thread in the subscriber's scope, so chained and
+ * zipped calls are tracked too.
+ */
+public record WebClientRouter(ClusterCalls calls, ClientHttpConnector externalConnector)
+    implements ClientHttpConnector {
+  private static final DataBufferFactory BUFFERS = DefaultDataBufferFactory.sharedInstance;
+
+  @Override
+  public Mono<ClientHttpResponse> connect(
+      HttpMethod method, URI uri, Function<? super ClientHttpRequest, Mono<Void>> requestCallback) {
+    if (!calls.isClusterService(uri)) {
+      return externalConnector.connect(method, uri, requestCallback);
+    }
+    return Mono.defer(
+        () -> {
+          var request = new Request(method, uri);
+          return requestCallback.apply(request).then(Mono.defer(() -> sendRequest(request)));
+        });
+  }
+
+  private Mono<ClientHttpResponse> sendRequest(Request request) {
+    return Mono.create(
+        sink ->
+            Thread.startVirtualThread(
+                ScopedTask.wrapTask(
+                    () -> {
+                      try {
+                        sink.success(
+                            new Response(
+                                calls.sendRequest(
+                                    request.method.name(),
+                                    request.uri,
+                                    request.sentHeaders,
+                                    request.body)));
+                      } catch (IOException | RuntimeException e) {
+                        sink.error(e);
+                      }
+                    })));
+  }
+
+  private static final class Request extends AbstractClientHttpRequest {
+    private final HttpMethod method;
+    private final URI uri;
+    private final HttpHeaders sentHeaders = new HttpHeaders();
+    private byte[] body = {};
+
+    Request(HttpMethod method, URI uri) {
+      this.method = method;
+      this.uri = uri;
+    }
+
+    @Override
+    public HttpMethod getMethod() {
+      return method;
+    }
+
+    @Override
+    public URI getURI() {
+      return uri;
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Spring declares it so.
+    public <T> T getNativeRequest() {
+      return (T) this;
+    }
+
+    @Override
+    public DataBufferFactory bufferFactory() {
+      return BUFFERS;
+    }
+
+    @Override
+    public Mono<Void> writeWith(Publisher<? extends DataBuffer> parts) {
+      return doCommit(() -> DataBufferUtils.join(parts).doOnNext(this::consumeBody).then());
+    }
+
+    private void consumeBody(DataBuffer buffer) {
+      body = new byte[buffer.readableByteCount()];
+      DataBufferUtils.release(buffer.read(body));
+    }
+
+    @Override
+    public Mono<Void> writeAndFlushWith(
+        Publisher<? extends Publisher<? extends DataBuffer>> parts) {
+      return writeWith(Flux.concat(parts));
+    }
+
+    @Override
+    public Mono<Void> setComplete() {
+      return doCommit();
+    }
+
+    @Override
+    protected void applyHeaders() {
+      sentHeaders.addAll(getHeaders());
+    }
+
+    @Override
+    protected void applyCookies() {
+      getCookies()
+          .forEach(
+              (_, cookies) ->
+                  cookies.forEach(
+                      cookie -> sentHeaders.add(HttpHeaders.COOKIE, cookie.toString())));
+    }
+  }
+
+  private static final class Response extends AbstractClientHttpResponse {
+    Response(HttpMessage message) {
+      super(
+          HttpStatusCode.valueOf(message.getStatusCode()),
+          SpringHeaders.copyFrom(message),
+          parseCookies(message),
+          Flux.just(message.getBody()).filter(body -> body.length > 0).map(BUFFERS::wrap));
+    }
+
+    private static MultiValueMap<String, ResponseCookie> parseCookies(HttpMessage message) {
+      MultiValueMap<String, ResponseCookie> cookies = new LinkedMultiValueMap<>();
+      message.getHeaderValues(HttpHeaders.SET_COOKIE).stream()
+          .flatMap(header -> HttpCookie.parse(header).stream())
+          .forEach(cookie -> cookies.add(cookie.getName(), ResponseCookie.from(cookie).build()));
+      return cookies;
+    }
+  }
+}
