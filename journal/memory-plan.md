@@ -17,4 +17,17 @@ larger budgets could exceed the limit without a message, and a replica with 4 Gi
 | How much of the heap do the budgets get? | Half of what exceeds 256 MiB | Two thirds, the inverse of the rule without a limit. A leader's rows, log and grants could then take 83% of its heap. |
 
 The 70% and the 96 MiB are estimates of what the JVM needs outside its heap. One run of `collector-pauses.yaml` at 2,400 requests/s used the heap and budgets of a 512 MiB container. Its seven processes peaked at 282 to 398 MiB
-resident. No process has run under a real limit, so the detection of one is tested only with given values.
+resident.
+
+Two more runs used that heap and those budgets with one gateway, one service and three replicas, on four cores shared with other work. They offered several times the load that was served.
+
+| Run | Peak resident memory of the instances | Of the replicas |
+|---|--:|--:|
+| 8 and 16 kB responses, 4 kB rows, up to 12,000 requests/s for 150 s | 453 and 458 MiB | 447 to 476 MiB |
+| 30 kB rows and 60% writes, so that the shard was full after 25 s, up to 6,000 requests/s for 180 s | 448 and 451 MiB | 449 to 479 MiB |
+
+Every process outlasted the load, and the first run's history had no violation. The second history was not checked: after the load, the harness read the final rows
+in pages of 2,000, or 60 MB, and the leader ran out of heap in that benchmark route.
+
+The margin to 512 MiB was 33 MiB at worst, and a control group also counts socket buffers and page tables, which these figures omit. No process has run under a real limit, so the
+detection of one is tested only with given values.

@@ -40,6 +40,7 @@ Only the messages separate cheaply, and they include `UnsavedReason`, which rele
 
 `postgres` was split later all the same, into eight internal subpackages, because its parts depend on each other in one direction. That made 216 declarations public. In `spring`, only the 13 classes that do not
 depend on a tracked run moved, at a cost of 42. Moving the rest would have cost 273, and left a reference cycle through the new packages.
+[A later split](package-split.md) moved those too, and the parts of `protocol` around its state machine.
 
 ## CI
 
