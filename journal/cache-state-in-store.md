@@ -38,3 +38,17 @@ Three instances and one shard, as separate processes, with a read every 10 ms th
 | The leader killed, 8 s | 646 of 646 reads were hits. |
 | `pulse cache off` during the pause | Applied, exit status 1 after 1.6 s. After the replicas resumed and all instances restarted, it still applied. |
 | An override of the previous release, a rolling upgrade, then a full restart without the files | It still applied, and also after the rollback of one instance. |
+
+## The lease that was not measured
+
+[On 450 machines](holiday-full-size.md), that link and lease brought the cluster down. The row's leader had 2,520 holders, where the others had about 450. It sent 6,000 leases a second, its host reached
+the network's packet limit, and the shard had 23 elections in 170 s, because each successor had to take the same 2,520 links. Every instance had a late store link, so every instance announced an outage.
+The simulation does not run the synchronizer, and a tenth of the size has only 250 holders.
+
+| Option | Outcome |
+|---|---|
+| A tree of instances that ask each other's admin address | Not built. It is the second replication protocol again, and a lost zone cuts a third of its branches. |
+| An uncached read, less often | Not built. Each read would commit the link's registration and its removal, so an idle cluster would keep writing its log. |
+| **The same cached read, at an interval that keeps about 200 leases at once** | Chosen. A link on which nothing depends ends its lease after 6.5 s. Clusters of up to 200 instances are unchanged. |
+
+The price is that an instance of a large cluster learns of a missed command, or of another's audit failure, after up to two minutes. Commands still apply directly, and each instance still audits itself.

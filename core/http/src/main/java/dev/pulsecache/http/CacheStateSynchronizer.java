@@ -32,9 +32,9 @@ import tools.jackson.databind.json.JsonMapper;
  * Keeps an instance's {@code pulse cache} overrides and audit failures equal to those in one row of
  * the store. Thread-safe.
  *
- * <p>The instance caches nothing until it has read the row. It then reads it every second through
- * its own cache, so the store is asked only after a change. No result depends on that read, so an
- * unavailable store leaves the last state in force.
+ * <p>The instance caches nothing until it has read the row. It then polls it through its own cache.
+ * No result depends on that read, so an unavailable store leaves the last state in force. Each poll
+ * keeps a lease from the row's leader for some seconds, so a large cluster polls less often.
  *
  * <p>A command or a failed audit applies at once, also without the store. An instance merges the
  * changes that the row lacks into it, and retries that for as long as it runs.
@@ -46,7 +46,19 @@ public final class CacheStateSynchronizer implements AutoCloseable {
   private static final Key<String> ROW_KEY =
       ReservedTables.declareTable(Table.of("pulse.cache_state", String.class)).getKey(0);
 
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** One leader can renew this many leases beside its share of the application's. */
+  private static final int MAX_LEASE_COUNT = 200;
+
+  /** The cluster file does not say how many instances a service with {@code discovery} has. */
+  private static final int ASSUMED_DISCOVERED_COUNT = 100;
+
+  /**
+   * A new instance may have started between a command and its save, so its first polls are close.
+   */
+  private static final int FIRST_POLL_COUNT = 5;
+
   private static final Duration FIRST_READ_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -173,19 +185,39 @@ public final class CacheStateSynchronizer implements AutoCloseable {
 
   private void pollRow() {
     boolean hasLoggedWait = false;
+    long pollCount = 0;
     while (!isClosed) {
       recordNewFailures();
       if (hasStore()) {
         var _ = trySynchronizeRow(/* mayWrite= */ System.nanoTime() - nextSaveNs >= 0);
       }
+      Duration delay = FIRST_READ_RETRY_DELAY;
       if (!isWaitingForRow()) {
         startup.complete(true);
+        delay = ++pollCount < FIRST_POLL_COUNT ? MIN_POLL_INTERVAL : choosePollDelay();
       } else if (!hasLoggedWait) {
         hasLoggedWait = true;
         logger.warn("Nothing is cached until the store supplies the overrides and audit failures");
       }
-      LockSupport.parkNanos((isWaitingForRow() ? FIRST_READ_RETRY_DELAY : POLL_INTERVAL).toNanos());
+      LockSupport.parkNanos(delay.toNanos());
     }
+  }
+
+  /** Returns a delay with which about {@link #MAX_LEASE_COUNT} instances have a lease at once. */
+  private Duration choosePollDelay() {
+    long instanceCount =
+        node.getConfig().services().values().stream()
+            .mapToLong(
+                service ->
+                    service.discovery() == null
+                        ? service.instances().size()
+                        : ASSUMED_DISCOVERED_COUNT)
+            .sum();
+    if (instanceCount <= MAX_LEASE_COUNT) {
+      return MIN_POLL_INTERVAL;
+    }
+    long meanNs = node.getConfig().lease().getIdleTimeoutNs() * instanceCount / MAX_LEASE_COUNT;
+    return Duration.ofNanos(ThreadLocalRandom.current().nextLong(meanNs / 2, meanNs * 3 / 2));
   }
 
   /** Returns whether the row has every change that this instance had before the call. */

@@ -97,6 +97,21 @@ class CacheStateTest {
   }
 
   @Test
+  void instanceOfALargeClusterReleasesTheRowBetweenPolls() throws IOException {
+    try (var large =
+        new UntrackedCluster(
+            Files.createDirectory(directory.resolve("large")),
+            /* auditSampleRate= */ 0,
+            /* adminCount= */ 2500)) {
+      large.startStore();
+      large.startInstance("shop-0");
+      waitUntil(() -> large.readMetrics("shop-0").contains("pulse_entries 1.0"));
+
+      waitUntil(() -> large.readMetrics("shop-0").contains("pulse_entries 0.0"));
+    }
+  }
+
+  @Test
   void servesWithoutCachingUntilTheStoreAnswers() throws IOException {
     cluster.stopStore();
     PulseProcess process = cluster.startProcess("admin-0");

@@ -1,5 +1,6 @@
 package dev.pulsecache.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,6 +16,7 @@ import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** Processes in this JVM: one shard, and a service whose handler has an untracked input. */
 final class UntrackedCluster implements AutoCloseable {
@@ -86,6 +89,15 @@ final class UntrackedCluster implements AutoCloseable {
   }
 
   UntrackedCluster(Path directory, int auditSampleRate) {
+    this(directory, auditSampleRate, /* adminCount= */ 1);
+  }
+
+  /** Only the first of the {@code adminCount} instances of {@code admin} can be started. */
+  UntrackedCluster(Path directory, int auditSampleRate, int adminCount) {
+    List<Map<String, String>> admins =
+        IntStream.range(0, adminCount)
+            .mapToObj(index -> createInstance("admin-" + index, index == 0 ? 0 : 20 + index))
+            .toList();
     clusterFile = directory.resolve("cluster.yaml");
     List<Map<String, String>> replicas = new ArrayList<>();
     for (String id : REPLICA_IDS) {
@@ -105,7 +117,7 @@ final class UntrackedCluster implements AutoCloseable {
                     auditSampleRate,
                     "services",
                     Map.of(
-                        "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),
+                        "admin", Map.of("instances", admins),
                         "shop",
                             Map.of(
                                 "instances",
@@ -160,6 +172,15 @@ final class UntrackedCluster implements AutoCloseable {
   <T> T postJson(String id, String path, Object body, Class<T> responseType) {
     try (var client = new AdminClient(config, Duration.ofMinutes(1))) {
       return client.postJson(config.getProcess(id).adminAddress(), path, body, responseType).join();
+    }
+  }
+
+  String readMetrics(String id) throws IOException {
+    try (var body =
+        URI.create("http://" + config.getProcess(id).adminAddress() + "/metrics")
+            .toURL()
+            .openStream()) {
+      return new String(body.readAllBytes(), UTF_8);
     }
   }
 
