@@ -23,9 +23,9 @@ they are rounded and come from two kernel counters, so a row need not add up to 
 
 | Phase | Took | Limit | Half / 90% / last host | Computing: requests, JIT, other | Sending | Disk | Stolen | Waiting, and for what | Why the last were last |
 |---|--:|--:|--:|--:|--:|--:|--:|---|---|
-| Start 3,000 JVMs | 102 s, and 30 s for leaders | 16 s | 25 / 35 / 102 s | 3, 29, 19% | 8% | 0% | 7% | 33%, for the slowest replica of each shard | Slower machines. The last 2% had fewer processes and no more steal, but one took 56 s for a warm-up that the first host finished within its 16 s. |
+| Start 3,000 JVMs | 102 s, and 30 s for leaders | 16 s | 25 / 35 / 102 s | 3, 29, 19% | 8% | 0% | 7% | 33%, on hosts that were ready or waited for a shard's other replicas | Slower machines: the last 2% had fewer processes than the others, and little more steal. |
 | Load 80 million rows | 153 s | 53 s | 152 / 152 / 157 s | 6, 1, 2% | 12% | 1% | 12% | **66%, for the slowest shard,** which every batch of the loader includes | Waiting for others |
-| Compile under traffic | 275 s | 30 s | 75 / 115 / 275 s | 17, 12, 6% | 23% | 1% | 13% | 35%, as below | More work and less CPU: 8.0 processes against 6.7, and 0.4 idle cores against 1.4 |
+| Compile under traffic | 275 s | Not known | 75 / 115 / 275 s | 17, 12, 6% | 23% | 1% | 13% | 35%, as below | More work and less CPU: 8.0 processes against 6.7, and 0.4 idle cores against 1.4 |
 | 78,000/s offered, cold | 34,000/s served | | Idle cores 1.3 / 0.3 / 0.1 | 17, 16, 2% | 23% | 0% | 12% | 32%, for the fullest hosts: the gateways refused what those could not take | Slower machines that still compiled: 1.3 cores stolen against 0.5, at the same handler rate |
 | 360,000/s offered | 105,000/s served | 1,480,000/s | Idle cores 1.3 / 0.7 / 0.2 | 22, 3, 3% | 30% | 1% | 11% | **32%, for one shard's leases.** About 200,000 handlers had been waiting for over 0.5 s, while the loops' queues were a few milliseconds long. | A fault that the load caused, see below. The fullest hosts lost 1.6 cores to steal, and had round trips of 53 ms. |
 | 600,000/s offered | 135,000/s served | 1,480,000/s | Idle cores 1.1 / 0.6 / 0.1 | 24, 2, 3% | 31% | 1% | 15% | 27%, the same | The same |
@@ -35,7 +35,7 @@ they are rounded and come from two kernel counters, so a row need not add up to 
 
 Of the small writes 97% succeeded, of the checkouts 39%, and of the large pages about 1%. From second 130 on, the generators fell up to 28 s behind, so later latencies do not describe the servers.
 
-**How the limits were counted.** The start and the compilation are those of the fastest host. The load is that of a tenth of the size, which has the same rows per shard. A request with warm caches needs about 220 µs in the JVMs: 93 for
+**How the limits were counted.** The start is that of the fastest host. A host has compiled when its compilers first use under a quarter of a core, after second 30. The load is that of a tenth of the size, which has the same rows per shard. A request with warm caches needs about 220 µs in the JVMs: 93 for
 its handlers, 15 for HTTP, 75 for three remote calls and 35 for the log ([roofline](roofline.md)). It also needs about 16 packets to be sent or received by a server's host: 2 for HTTP, 12 for the calls and 2 for replication. This run measured 52 µs for each (1.1 cores
 for 21,600 a second), so the network takes 850 µs, four times as much as the JVMs. The hypervisor left 1,585 cores, which gives 1,480,000 requests/s, or 990,000 in two zones. That assumes even hosts and no leases. A typical read takes three
 round trips of 2.3 ms, and a cold search page eleven.
@@ -44,7 +44,7 @@ round trips of 2.3 ms, and a cold search page eleven.
 
 | Finding | Evidence |
 |---|---|
-| **One shard renewed a lease for every instance,** because each polls the row of [cache overrides](cache-state-in-store.md#the-lease-that-was-not-measured). | Its leader had 2,520 holders, against about 450. At second 48 its host reached about 45,000 packets/s, and the shard then had 23 elections in 170 s. All other shards together had about 15. In that second, saved results fell from 416,000 to 214,000 a second, and suspended ones rose from 11,000 to 200,000. |
+| **One shard renewed a lease for every instance,** because each polls the row of [cache overrides](cache-state-in-store.md#the-lease-that-was-not-measured). | Its leader had 2,520 holders, against about 450. At second 48 its host reached about 45,000 packets/s, and the shard then had 23 elections in 170 s. All other shards together had about 15. Within 5 s, saved results fell from 416,000 to 214,000 a second, and suspended ones rose from 11,000 to 200,000. |
 | **One shard in trouble stalled all services.** | Nearly every instance had exactly one late link, and most of its running handlers were stalled, whether or not it had rows on that shard. |
 | The lease of 1.1 s has too little slack for 100 leaders on such hosts. | Every `price_db` and `store_db` instance saw about two link timeouts a second, already before second 45. Over half of all timeouts were on hosts with fast round trips, so the leaders were late. |
 | The fullest 2% of the hosts set the rate of the whole cluster. | Before the collapse, 56% of the requests failed while the median host had 1.3 idle cores. |
