@@ -9,6 +9,7 @@ package dev.pulsecache.inmemory;
  * @param meanStallNs the mean length of the stalls in which a packet queue holds its output, a
  *     third of the time
  * @param maxQueuedPacketCount the length of each packet queue, beyond which it drops packets
+ * @param stealRatio the time for which the hypervisor takes a core away, per unit of CPU time
  */
 public record HostCapacity(
     int coreCount,
@@ -16,14 +17,15 @@ public record HostCapacity(
     long packetNs,
     long packetBatchNs,
     long meanStallNs,
-    int maxQueuedPacketCount) {
+    int maxQueuedPacketCount,
+    double stealRatio) {
   private static final long PACKET_BATCH_NS = 30_000;
   private static final long MEAN_STALL_NS = 4_000_000;
   private static final long QUEUE_CAPACITY_NS = 150_000_000;
 
   /** Returns a host whose packets cost nothing, with enough cores for one process. */
   public static HostCapacity ofDedicatedHost(double speed) {
-    return new HostCapacity(2, speed, 0, 0, 0, Integer.MAX_VALUE);
+    return new HostCapacity(2, speed, 0, 0, 0, Integer.MAX_VALUE, 0);
   }
 
   /** Returns a host like the measured virtual machines, which tunnel their packets in software. */
@@ -35,7 +37,19 @@ public record HostCapacity(
         packetNs,
         PACKET_BATCH_NS,
         MEAN_STALL_NS,
-        (int) (QUEUE_CAPACITY_NS / packetNs));
+        (int) (QUEUE_CAPACITY_NS / packetNs),
+        0);
+  }
+
+  /** Returns a host with steal time, which replaces half of the packet queues' own stalls. */
+  public HostCapacity withStealRatio(double ratio) {
+    return new HostCapacity(
+        coreCount, speed, packetNs, packetBatchNs, meanStallNs / 2, maxQueuedPacketCount, ratio);
+  }
+
+  /** Returns the mean time for which the hypervisor keeps a core. It grows with the contention. */
+  double getMeanStealNs() {
+    return 3e6 + 6e6 * stealRatio;
   }
 
   long scaleDurationNs(long durationNs) {

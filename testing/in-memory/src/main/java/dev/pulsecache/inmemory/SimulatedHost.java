@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A machine: its cores and its two packet queues. One thread at a time runs it, in time order.
  *
  * <p>Event loops and packet queues take turns on the cores, a time slice each, in the order in
- * which they became runnable.
+ * which they became runnable. Steal time delays a slice, and keeps both its thread and its core.
  */
 public final class SimulatedHost {
   private static final long TIME_SLICE_NS = 3_000_000;
@@ -33,12 +33,18 @@ public final class SimulatedHost {
 
   private long firstInboxNs = Long.MAX_VALUE;
   private long busyNs;
+  private final RandomGenerator random;
+
+  /** The CPU time after which the hypervisor next takes a core. */
+  private double remainingUnstolenNs;
+
   private @Nullable SimulatedZone zone;
   private long sentPacketCount;
 
   SimulatedHost(InMemorySimulation simulation, HostCapacity capacity, RandomGenerator random) {
     this.simulation = simulation;
     this.capacity = capacity;
+    this.random = random;
     this.coreIdleTimesNs = new long[capacity.coreCount()];
     this.sendQueue = new PacketQueue(capacity, random, this::schedulePacket);
     this.receiveQueue = new PacketQueue(capacity, random, this::schedulePacket);
@@ -60,7 +66,7 @@ public final class SimulatedHost {
     return capacity;
   }
 
-  /** Returns the CPU time that processes and packets have consumed so far. */
+  /** Returns the CPU time that processes, packets and the hypervisor have consumed so far. */
   public long getBusyNs() {
     return busyNs;
   }
@@ -129,9 +135,22 @@ public final class SimulatedHost {
       } else if (firstThread == null || packetStepNs <= sliceStartNs) {
         advancePacket(packetStepNs);
       } else {
-        occupyCore(sliceStartNs, firstThread.runTimeSlice(sliceStartNs, TIME_SLICE_NS));
+        long stealNs = drawStealNs();
+        long cpuNs = firstThread.runTimeSlice(sliceStartNs + stealNs, TIME_SLICE_NS);
+        remainingUnstolenNs -= (double) cpuNs;
+        occupyCore(sliceStartNs, stealNs + cpuNs);
       }
     }
+  }
+
+  private long drawStealNs() {
+    double stealNs = 0;
+    while (capacity.stealRatio() > 0 && remainingUnstolenNs < 0) {
+      stealNs += capacity.getMeanStealNs() * random.nextExponential();
+      remainingUnstolenNs +=
+          capacity.getMeanStealNs() / capacity.stealRatio() * random.nextExponential();
+    }
+    return (long) stealNs;
   }
 
   private void advancePacket(long nowNs) {

@@ -20,8 +20,26 @@ class SimulatedHostTest {
   private final InMemoryProcess receiver = simulation.createProcess("receiver");
 
   @Test
+  void stealTimeDelaysAProcessAlthoughCoresAreIdle() {
+    SimulatedHost host = simulation.createHost(HostCapacity.ofDedicatedHost(1).withStealRatio(0.5));
+    InMemoryProcess process = simulation.createProcess("sender", host);
+    List<Long> arrivalTimesMs = new ArrayList<>();
+    process
+        .getLoop()
+        .execute(
+            () -> {
+              process.consumeCpu(10_000 * MILLISECOND_NS);
+              process.sendMessage(
+                  receiver, () -> arrivalTimesMs.add(receiver.getTimeNs() / MILLISECOND_NS));
+            });
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(arrivalTimesMs).hasSize(1).allMatch(timeMs -> Math.abs(timeMs - 15_000) < 750);
+  }
+
+  @Test
   void processesShareTheCoresOfTheirHost() {
-    SimulatedHost host = simulation.createHost(new HostCapacity(2, 0.5, 0, 0, 0, 100));
+    SimulatedHost host = simulation.createHost(new HostCapacity(2, 0.5, 0, 0, 0, 100, 0));
     List<Long> arrivalTimesMs = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
       InMemoryProcess process = simulation.createProcess("sender-" + index, host);
@@ -41,7 +59,7 @@ class SimulatedHostTest {
 
   @Test
   void fullQueueLimitsThePacketRateButLosesAndReordersNoWrite() {
-    SimulatedHost host = simulation.createHost(new HostCapacity(4, 1, MILLISECOND_NS, 0, 0, 50));
+    SimulatedHost host = simulation.createHost(new HostCapacity(4, 1, MILLISECOND_NS, 0, 0, 50, 0));
     InMemoryProcess sender = simulation.createProcess("sender", host);
     List<List<Integer>> receivedByStream = new ArrayList<>();
     for (int streamIndex = 0; streamIndex < 100; streamIndex++) {

@@ -19,6 +19,15 @@ final class HostOptions {
 
   private static final double SLOW_HOST_SPEED = 0.65;
 
+  // The steal time per unit of CPU time is log-logistic, fitted to 450 machines.
+  private static final double MEDIAN_STEAL_RATIO = 0.13;
+  private static final double STEAL_RATIO_EXPONENT = 0.6;
+  private static final double MAX_STEAL_RATIO = 2.4;
+
+  // Some of those machines were slow without any steal time.
+  private static final int HOSTS_PER_VERY_SLOW_HOST = 150;
+  private static final double VERY_SLOW_HOST_SPEED = 1.0 / 3;
+
   @Option(
       names = "--hosts",
       paramLabel = "N",
@@ -49,6 +58,14 @@ final class HostOptions {
       description = "Host speeds range from 1 - F to 1 + F.")
   double speedSpread = 0.15;
 
+  @Option(
+      names = "--cpu-steal",
+      description =
+          "Gives the hosts the steal time that 450 real ones had, and one in "
+              + HOSTS_PER_VERY_SLOW_HOST
+              + " a third of the speed.")
+  boolean hasCpuSteal;
+
   void checkOptions() {
     WorkloadOptions.checkRange("--speed-spread", speedSpread, 0, 0.9);
     WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.MIN_REPLICA_COUNT, 65_536);
@@ -65,16 +82,27 @@ final class HostOptions {
             : Math.max(
                 Math.max(ShardConfig.MIN_REPLICA_COUNT, zoneCount),
                 processCount / PROCESSES_PER_HOST);
+    int slowCount =
+        hasCpuSteal ? Math.ceilDiv(count, HOSTS_PER_VERY_SLOW_HOST) : count / HOSTS_PER_SLOW_HOST;
+    double slowSpeed = hasCpuSteal ? VERY_SLOW_HOST_SPEED : SLOW_HOST_SPEED;
     List<HostCapacity> capacities = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       double speed =
-          index < count / HOSTS_PER_SLOW_HOST
-              ? SLOW_HOST_SPEED
-              : 1 - speedSpread + 2 * speedSpread * index / count;
+          index < slowCount ? slowSpeed : 1 - speedSpread + 2 * speedSpread * index / count;
+      var capacity =
+          HostCapacity.ofVirtualMachine(coreCount, speed * speedFactor, packetsPerSecond);
       capacities.add(
-          HostCapacity.ofVirtualMachine(coreCount, speed * speedFactor, packetsPerSecond));
+          hasCpuSteal
+              ? capacity.withStealRatio(computeStealRatio((index + 0.5) / count))
+              : capacity);
     }
     Collections.shuffle(capacities, new SplittableRandom(seed));
     return capacities;
+  }
+
+  private static double computeStealRatio(double quantile) {
+    double odds = quantile / (1 - quantile);
+    return Math.min(
+        MAX_STEAL_RATIO, MEDIAN_STEAL_RATIO * StrictMath.pow(odds, STEAL_RATIO_EXPONENT));
   }
 }

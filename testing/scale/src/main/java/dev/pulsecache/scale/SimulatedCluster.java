@@ -139,7 +139,10 @@ final class SimulatedCluster {
         .forEach(
             (host, ids) ->
                 hostsByDescription.put(
-                    "speed %.2f: %s".formatted(host.getCapacity().speed(), ids), host));
+                    "speed %.2f, steal %.2f: %s"
+                        .formatted(
+                            host.getCapacity().speed(), host.getCapacity().stealRatio(), ids),
+                    host));
     simulation.repeatAction(this::probeGateways, PROBE_INTERVAL_NS);
   }
 
