@@ -155,6 +155,7 @@ class WriteOutcomeTest {
           for (var endpoint : List.of(LEAF_WRITE, TestEndpoints.MIDDLE_WRITE)) {
             ((HandlerContext) context)
                 .getScope()
+                .getEffects()
                 .addDeferredCall(() -> context.call(endpoint, value));
           }
           return 0;

@@ -3,33 +3,30 @@ package dev.pulsecache.runtime.call;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
-import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.protocol.manager.CachedResponse;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.protocol.manager.ReadSet;
-import dev.pulsecache.protocol.manager.Rerun;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
-import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.WireLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of one handler run, at the level of bytes. Service calls and store operations both pass
- * through it, so it sees everything that the handler's result depends on.
+ * through it, so it sees everything that the handler's result depends on. {@link CacheLookup}
+ * serves its hits, {@link RunEffects} tracks its writes, {@link RunMemory} its memory and {@link
+ * CallTracing} its spans.
  *
  * <p>Thread-safe. A hit completes on the calling thread; anything else is handed to the event loop.
- * The lock is this object, which application code never sees, and is never held while a thread
- * waits. The event loop completes calls without it, because it would wait behind virtual threads
- * that are themselves waiting for a worker.
+ * The lock is this object, which application code never sees. It also guards the effects and the
+ * tracing, and is never held while a thread waits. The event loop completes calls without it,
+ * because it would wait behind virtual threads that are themselves waiting for a worker.
  */
 public final class CallScope {
   final Caller caller;
@@ -39,40 +36,20 @@ public final class CallScope {
   final CallWindow window = new CallWindow();
   final ReceivedValues receivedValues = new ReceivedValues();
   private final RunMemory memory;
+  private final CallTracing tracing = new CallTracing(this);
+  private final RunEffects effects = new RunEffects(this);
+
+  @GuardedBy("this")
+  final SentCalls calls = new SentCalls();
 
   @GuardedBy("this")
   private final ReadSet readSet;
 
-  @GuardedBy("this")
-  private final SentCalls calls = new SentCalls();
-
-  @GuardedBy("this")
-  private @Nullable List<Runnable> deferredCalls;
-
-  @GuardedBy("this")
-  private int openOperationCount;
-
-  @GuardedBy("this")
-  private int openWriteCount;
-
-  @GuardedBy("this")
-  private boolean hasExternalEffects;
-
   /** Null unless the run's output may be compared with a cached one. */
-  private final @Nullable AuditReads auditReads;
+  final @Nullable AuditReads auditReads;
 
   private final @Nullable HandlerThread handlerThread;
-  private volatile boolean isClosed;
-
-  /** Replaces the policy's trace context in the calls that {@link #startTraced} starts. */
-  @GuardedBy("this")
-  private @Nullable String callTraceContext;
-
-  /** If positive, the timeout of each call that {@link #startTraced} starts. */
-  private volatile long tracedCallTimeoutNs;
-
-  @GuardedBy("this")
-  private boolean isStartingTracedCall;
+  volatile boolean isClosed;
 
   /** Event loop only. */
   private boolean hasUnsavedResponse;
@@ -110,38 +87,22 @@ public final class CallScope {
     return memory;
   }
 
-  /** Returns the request's W3C trace context, for an integration to pass on. */
-  public @Nullable String getTraceContext() {
-    return policy.traceContext();
+  public CallTracing getTracing() {
+    return tracing;
   }
 
-  /** Gives the calls that the non-blocking {@code starter} starts their own trace context. */
-  public synchronized <T> T startTraced(@Nullable String traceContext, Supplier<T> starter) {
-    callTraceContext = traceContext;
-    isStartingTracedCall = true;
-    try {
-      return starter.get();
-    } finally {
-      callTraceContext = null;
-      isStartingTracedCall = false;
-    }
-  }
-
-  /** Gives each call of {@link #startTraced} its own timeout, in place of the policy's deadline. */
-  public void setTracedCallTimeout(long timeoutNs) {
-    tracedCallTimeoutNs = timeoutNs;
+  public RunEffects getEffects() {
+    return effects;
   }
 
   /** Returns the deadline of a call that starts now. */
   public long computeCallDeadlineNs() {
-    if (tracedCallTimeoutNs > 0) {
-      synchronized (this) {
-        if (isStartingTracedCall) {
-          return caller.clock.getMonotonicNs() + tracedCallTimeoutNs;
-        }
-      }
-    }
-    return policy.deadlineNs();
+    return tracing.computeDeadlineNs();
+  }
+
+  /** Returns the request's W3C trace context, for an integration to pass on. */
+  public @Nullable String getTraceContext() {
+    return policy.traceContext();
   }
 
   /** Starts a read: looks it up in the cache, and sends it on a miss. */
@@ -154,37 +115,10 @@ public final class CallScope {
   /** Returns the cached response as a completed future and records the dependency, or null. */
   public <R> @Nullable CallFuture<R> findHit(
       Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
-    if (policy.mode() instanceof ExecutionMode.EarlyCutoff(Rerun rerun)) {
-      return answerFromProbe(callee, isOverdue() ? null : rerun.findAnswer(key), decoder);
-    }
-    return policy.mode().cacheUse() == CacheUse.ON || policy.mode() instanceof ExecutionMode.Audit
-        ? findEntry(callee, key, routingHash, decoder)
-        : null;
+    return CacheLookup.findHit(this, callee, key, routingHash, decoder);
   }
 
-  private <R> @Nullable CallFuture<R> findEntry(
-      Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
-    CachedResponse entry = caller.manager.findEntry(key);
-    if (entry == null || isOverdue() || (auditReads != null && auditReads.shouldAudit(entry))) {
-      return null;
-    }
-    DecodedValue decoded = entry.getAttachment() instanceof DecodedValue value ? value : null;
-    R shared = decoded == null ? null : decoded.findValue(decoder);
-    recordHit(callee, key, entry, shared == null ? null : decoded);
-    if (auditReads == null && caller.auditor.shouldSample(entry)) {
-      var call =
-          new Call<>(
-              this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
-      caller.loop.execute(() -> caller.auditHit(call, entry));
-    }
-    if (decoded == null || shared == null) {
-      return new EncodedHit<>(this, callee, entry, decoder);
-    }
-    receivedValues.addValue(shared, entry.body(), decoded);
-    return new CompletedCall<>(shared);
-  }
-
-  private synchronized void recordHit(
+  synchronized void recordHit(
       Callee callee, CallKey key, Outcome hit, @Nullable DecodedValue decoded) {
     checkOpen();
     addInput(key, hit);
@@ -195,7 +129,7 @@ public final class CallScope {
       memory.chargeSharedValue(callee.name, decoded);
     }
     callee.counters.recordHit(hit);
-    TraceSpan span = startSpan(callee);
+    TraceSpan span = tracing.startSpan(callee);
     if (span != null) {
       span.endWithHit();
     }
@@ -209,25 +143,9 @@ public final class CallScope {
     }
   }
 
-  @GuardedBy("this")
-  private @Nullable TraceSpan startSpan(Callee callee) {
-    return TraceSpan.startCall(
-        callee.name, callTraceContext == null ? policy.traceContext() : callTraceContext);
-  }
-
   /** Returns what {@code codec.encode(value)} returns, if possible without encoding it. */
   public <R> byte[] encodeOutput(Codec<R> codec, R value) {
     return receivedValues.encodeValue(codec, value);
-  }
-
-  private <R> CallFuture<R> answerFromProbe(
-      Callee callee, @Nullable Outcome answer, ResponseDecoder<R> decoder) {
-    if (answer == null) {
-      markUnsaved(UnsavedReason.ERROR);
-      throw new ServiceException(
-          ServiceException.Kind.UNAVAILABLE, "a re-run cannot call " + callee.name);
-    }
-    return () -> Call.decode(callee, answer, decoder);
   }
 
   /** Starts a read for which {@link #findHit} returned null. */
@@ -271,8 +189,7 @@ public final class CallScope {
       checkOpen();
       memory.chargeBytes(
           call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
-      call.span = startSpan(call.callee);
-      call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
+      tracing.traceCall(call);
       call.isSaveOptional = call.kind == RequestKind.READ && !isSaveable();
       calls.addCall(call);
     }
@@ -331,25 +248,6 @@ public final class CallScope {
   synchronized void recordJoin(Call<?> call) {
     checkOpen();
     call.isJoined = true;
-  }
-
-  /** Counts an operation on an outside system as unfinished until the result is closed. */
-  public synchronized ExternalOperation startExternalOperation(boolean isWrite) {
-    checkOpen();
-    countExternalOperations(isWrite, 1);
-    return () -> countExternalOperations(isWrite, -1);
-  }
-
-  private synchronized void countExternalOperations(boolean isWrite, int difference) {
-    if (!isClosed) {
-      openOperationCount += difference;
-      openWriteCount += isWrite ? difference : 0;
-    }
-  }
-
-  /** Returns whether a write to an outside system was in progress at {@link #close}. */
-  public synchronized boolean hasUnfinishedExternalWrite() {
-    return openWriteCount > 0;
   }
 
   /** Returns whether a handler's deadline has passed, after which its reads fail even if cached. */
@@ -420,12 +318,7 @@ public final class CallScope {
   /** Atomic with {@link #close}: either it throws, or the run's outcome accounts for an effect. */
   public synchronized void markUncacheable() {
     markUnsaved(UnsavedReason.NONDETERMINISTIC);
-    hasExternalEffects = true;
-  }
-
-  /** Returns whether the handler may have had effects besides its calls. */
-  public synchronized boolean hasExternalEffects() {
-    return hasExternalEffects;
+    effects.recordExternalEffect();
   }
 
   /** Returns the wall-clock time. The result is revoked if the clock steps back before it. */
@@ -449,38 +342,10 @@ public final class CallScope {
     }
   }
 
-  /** Adds a task that completes a write of several calls, in case the handler does not join it. */
-  public synchronized void addDeferredCall(Runnable task) {
-    if (deferredCalls == null) {
-      deferredCalls = new ArrayList<>();
-    }
-    deferredCalls.add(task);
-  }
-
-  /**
-   * Runs the tasks of {@link #addDeferredCall} on the handler's thread, before {@link #close}.
-   * Returns their failures.
-   */
-  public List<RuntimeException> runDeferredCalls() {
-    List<Runnable> tasks;
-    synchronized (this) {
-      tasks = deferredCalls == null ? List.of() : List.copyOf(deferredCalls);
-    }
-    List<RuntimeException> failures = new ArrayList<>();
-    for (Runnable task : tasks) {
-      try {
-        task.run();
-      } catch (RuntimeException e) {
-        failures.add(e);
-      }
-    }
-    return failures;
-  }
-
   /** Refuses further calls and returns what the handler consumed. */
   public synchronized ReadSet close() {
     isClosed = true;
-    if (openOperationCount > 0) {
+    if (effects.hasOpenOperation()) {
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
 
@@ -495,40 +360,5 @@ public final class CallScope {
       }
     }
     return readSet;
-  }
-
-  /** After {@link #close}, waits for every write and returns whether any may have taken effect. */
-  public boolean awaitWrites() {
-    List<Call<?>> writes = getWrites();
-    waiter.awaitAll(writes);
-    return writes.stream().anyMatch(Call::mayHaveEffect);
-  }
-
-  /**
-   * After {@link #awaitWrites}, returns the failures of the writes that the handler did not join.
-   */
-  public List<RuntimeException> listUnjoinedFailures() {
-    List<RuntimeException> failures = new ArrayList<>();
-    for (Call<?> write : getWrites()) {
-      if (!write.isJoined) {
-        try {
-          write.decodeOutcome();
-        } catch (RuntimeException e) {
-          failures.add(e);
-        }
-      }
-    }
-    return failures;
-  }
-
-  private synchronized List<Call<?>> getWrites() {
-    return calls.retainWrites();
-  }
-
-  private record CompletedCall<R>(R value) implements CallFuture<R> {
-    @Override
-    public R join() {
-      return value;
-    }
   }
 }

@@ -81,7 +81,7 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
         new CallPolicy(
             ExecutionMode.createRead(cacheUse, expected), clock.getMonotonicNs() + timeoutNs, null);
     var scope = new CallScope(services.caller(), null, policy);
-    scope.setTracedCallTimeout(timeoutNs);
+    scope.getTracing().setTracedCallTimeout(timeoutNs);
     return new ScopedRun(new HandlerContext(services, scope), key, expected, isAudit);
   }
 

@@ -97,6 +97,7 @@ public final class HandlerContext implements IntegrationContext {
   @Override
   public <Q, R> R callTraced(Endpoint<Q, R> endpoint, Q request, @Nullable String traceContext) {
     return scope
+        .getTracing()
         .startTraced(
             traceContext,
             () ->
@@ -119,12 +120,12 @@ public final class HandlerContext implements IntegrationContext {
 
   @Override
   public ExternalOperation startExternalRead() {
-    return scope.startExternalOperation(/* isWrite= */ false);
+    return scope.getEffects().startExternalOperation(/* isWrite= */ false);
   }
 
   @Override
   public ExternalOperation startExternalWrite() {
-    return scope.startExternalOperation(/* isWrite= */ true);
+    return scope.getEffects().startExternalOperation(/* isWrite= */ true);
   }
 
   @Override

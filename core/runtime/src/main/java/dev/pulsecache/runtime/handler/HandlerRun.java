@@ -222,7 +222,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   /** A handler that calls {@code markUncacheable} may use anything. */
   private void recordViolation(CheckedCode code, @Nullable Violation violation) {
-    if (violation != null && !scope.hasExternalEffects()) {
+    if (violation != null && !scope.getEffects().hasExternalEffects()) {
       context.markUnsaved(UnsavedReason.UNTRACKED_INPUT, violation.message());
       if (code.recordViolation(violation)) {
         logger.warn(
@@ -255,7 +255,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     try {
       response = binding.handler().handle(context, request);
     } finally {
-      deferredFailures = scope.runDeferredCalls();
+      deferredFailures = scope.getEffects().runDeferredCalls();
     }
     body = encodeResponse(binding.endpoint().getResponseCodec(), response);
   }
@@ -294,15 +294,16 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   /** A failure means "no effect" only if none of the handler's writes can have been applied. */
   private void finishWrites() {
-    boolean mayHaveEffect = scope.awaitWrites() || scope.hasExternalEffects();
-    if (scope.hasUnfinishedExternalWrite()) {
+    boolean mayHaveEffect =
+        scope.getEffects().awaitWrites() || scope.getEffects().hasExternalEffects();
+    if (scope.getEffects().hasUnfinishedExternalWrite()) {
       recordFailure(
           Status.OUTCOME_UNKNOWN, "the handler returned during a write to an outside system");
       return;
     }
     deferredFailures.forEach(this::recordUnjoinedFailure);
     if (Failures.isAnswer(status)) {
-      scope.listUnjoinedFailures().forEach(this::recordUnjoinedFailure);
+      scope.getEffects().listUnjoinedFailures().forEach(this::recordUnjoinedFailure);
     }
     if (!Failures.isAnswer(status)) {
       status = Failures.getFailedWriteStatus(status, mayHaveEffect);

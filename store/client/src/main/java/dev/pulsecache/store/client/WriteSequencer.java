@@ -107,7 +107,7 @@ final class WriteSequencer {
       accesses.forEach(entry::recordUse);
       unfinishedEntries.add(entry);
       hasEntries = true;
-      scope.addDeferredCall(entry::finish);
+      scope.getEffects().addDeferredCall(entry::finish);
       return entry;
     }
   }
