@@ -2,6 +2,7 @@ package dev.pulsecache.determinism;
 
 import dev.pulsecache.determinism.ValueInspector.Inspection;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedRun {
   /** Bounds the memory of a run that allocates many temporary objects. */
   static final int MAX_OWNED_COUNT = 1_000_000;
+
+  private static final int MIN_ARRAY_LENGTH = 8;
+  private static final int MAX_ARRAY_LENGTH = 64;
+  private static final Object[] NO_OBJECTS = {};
 
   private static final Violation TOO_MANY_OBJECTS =
       new Violation(
@@ -102,7 +107,18 @@ public final class CheckedRun {
 
   final CodePolicy policy;
   private final RunListener listener;
+
+  /**
+   * The first allocated objects. Searching them is cheaper than an object's
+   * first identity hash, which is a call into the JVM.
+   */
+  private @Nullable Object[] allocatedObjects = NO_OBJECTS;
+
+  private int allocatedCount;
+
+  /** All other objects. */
   private @Nullable IdentityHashMap<Object, Origin> origins;
+
   private @Nullable Set<Object> codecOwners;
   private volatile @Nullable Violation firstViolation;
   private volatile boolean isStopped;
@@ -223,11 +239,23 @@ public final class CheckedRun {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Ownership is by identity.
   private synchronized boolean tryAddObject(Object object, Origin origin) {
+    if (origin == Origin.ALLOCATED && allocatedCount < MAX_ARRAY_LENGTH) {
+      // The constructor of each superclass has a hook too.
+      if (allocatedCount == 0 || allocatedObjects[allocatedCount - 1] != object) {
+        if (allocatedCount == allocatedObjects.length) {
+          allocatedObjects =
+              Arrays.copyOf(allocatedObjects, Math.max(MIN_ARRAY_LENGTH, 2 * allocatedCount));
+        }
+        allocatedObjects[allocatedCount++] = object;
+      }
+      return true;
+    }
     if (origins == null) {
       origins = new IdentityHashMap<>();
     }
-    if (origins.size() == MAX_OWNED_COUNT) {
+    if (allocatedCount + origins.size() >= MAX_OWNED_COUNT) {
       return false;
     }
     Origin previous = origins.put(object, origin);
@@ -237,7 +265,13 @@ public final class CheckedRun {
     return true;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Ownership is by identity.
   private synchronized @Nullable Origin findOrigin(Object object) {
+    for (int index = allocatedCount - 1; index >= 0; index--) {
+      if (allocatedObjects[index] == object) {
+        return Origin.ALLOCATED;
+      }
+    }
     return origins == null ? null : origins.get(object);
   }
 

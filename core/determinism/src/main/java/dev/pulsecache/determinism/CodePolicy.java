@@ -30,7 +30,7 @@ public final class CodePolicy {
 
   private static final List<CodePolicy> DEFAULT_POLICIES =
       Stream.of(Profile.values())
-          .map(profile -> new CodePolicy(profile, TrustedCalls.NONE))
+          .map(profile -> new CodePolicy(profile, TrustedCalls.NONE, /* hasRuns= */ false))
           .toList();
 
   final Profile profile;
@@ -42,10 +42,17 @@ public final class CodePolicy {
   private final Map<Object, Inspection> mapperRoots = createWeakIdentityMap();
 
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
+    this(profile, trustedCalls, /* hasRuns= */ true);
+  }
+
+  private CodePolicy(Profile profile, TrustedCalls trustedCalls, boolean hasRuns) {
     this.profile = profile;
     this.trustedCalls = trustedCalls;
     this.sharedValues =
         new SharedValues(Allowlists.getAllowlist(profile), trustedCalls, ApplicationCode::contains);
+    if (hasRuns) {
+      SolePolicy.addPolicy(this);
+    }
   }
 
   /** A map view, because the Spring starter treats a call of a Cache as the application's input. */

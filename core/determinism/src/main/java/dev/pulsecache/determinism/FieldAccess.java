@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,17 @@ final class FieldAccess {
     }
   }
 
+  /**
+   * @param check takes the owner, or null for a static field, and the value that the field has just
+   *     had, or null if it is primitive
+   * @param isTrusted whether {@code check} has no effect in the runs of a policy
+   */
+  record ReadHook(
+      BiConsumer<@Nullable Object, @Nullable Object> check, Predicate<CodePolicy> isTrusted) {}
+
   private final Location location;
   private final Field field;
+  private final boolean isFinal;
   private final String name;
   private final AtomicBoolean isTracked;
   private @Nullable Verdict lastVerdict;
@@ -79,12 +89,13 @@ final class FieldAccess {
   private FieldAccess(Location location, Field field) {
     this.location = location;
     this.field = field;
+    this.isFinal = isFinal(field);
     this.name = field.getDeclaringClass().getName() + "." + field.getName();
     this.isTracked = getTrackingFlag(field);
   }
 
   /** Returns null if every run may read the field. */
-  static @Nullable Consumer<@Nullable Object> createReadHook(
+  static @Nullable ReadHook createReadHook(
       Location location, Class<?> owner, String name, String descriptor) {
     Field field = findField(owner, name);
     if (field == null || !field.trySetAccessible()) {
@@ -94,11 +105,12 @@ final class FieldAccess {
       return null;
     }
     var access = new FieldAccess(location, field);
+    var hook = new ReadHook(access::checkRead, access::isTrusted);
     if (SharedValues.isDeclaredConstant(field)) {
-      return mayHoldDeclaredElements(field) ? access::checkRead : null;
+      return mayHoldDeclaredElements(field) ? hook : null;
     }
     if (ApplicationCode.contains(field.getDeclaringClass())) {
-      return isChecked(field) ? access::checkRead : null;
+      return isChecked(field) ? hook : null;
     }
     boolean isConstant = isFinal(field) && Modifier.isStatic(field.getModifiers());
     return createLibraryHook(
@@ -106,19 +118,21 @@ final class FieldAccess {
   }
 
   /** A library's field must be on the allowlist, or be a constant with a permitted value. */
-  private static @Nullable Consumer<@Nullable Object> createLibraryHook(
+  private static @Nullable ReadHook createLibraryHook(
       MemberUse use, @Nullable FieldAccess constant) {
     if (use.isAlwaysPermitted()) {
       return null;
     }
-    return _ -> {
-      CheckedRun run = CheckedRun.findCurrent();
-      if (constant == null) {
-        use.checkCurrentRun();
-      } else if (run != null && use.findViolation(run.policy) != null) {
-        constant.checkRead(null);
-      }
-    };
+    return new ReadHook(
+        (_, value) -> {
+          CheckedRun run = CheckedRun.findCurrent();
+          if (constant == null) {
+            use.checkCurrentRun();
+          } else if (run != null && use.findViolation(run.policy) != null) {
+            constant.checkRead(null, value);
+          }
+        },
+        use::isPermitted);
   }
 
   /** Returns null if no run can track the field. */
@@ -254,7 +268,11 @@ final class FieldAccess {
     }
   }
 
-  private void checkRead(@Nullable Object owner) {
+  private boolean isTrusted(CodePolicy policy) {
+    return policy.trustsClass(field.getDeclaringClass()) || policy.trustsLocation(location);
+  }
+
+  private void checkRead(@Nullable Object owner, @Nullable Object value) {
     CheckedRun.Activation activation = CheckedRun.findActivation();
     CheckedRun run = activation == null ? null : activation.findRun();
     if (activation == null || run == null) {
@@ -263,9 +281,9 @@ final class FieldAccess {
     // The cheaper conditions come first. Only the last one takes the run's lock.
     boolean needsCheck =
         owner == null
-            ? Modifier.isStatic(field.getModifiers())
+            ? !isPermittedValue(run.policy, value) && Modifier.isStatic(field.getModifiers())
             : !activation.isRecentlyOwned(owner)
-                && !holdsPermittedValue(run.policy, owner)
+                && !isPermittedValue(run.policy, value)
                 && !activation.ownsObject(owner);
     Violation violation = needsCheck ? checkSharedRead(run, owner) : null;
     if (violation != null) {
@@ -273,14 +291,13 @@ final class FieldAccess {
     }
   }
 
-  /** Returns whether the read is permitted whoever owns {@code owner}. False if unknown. */
+  /** Returns whether the read is permitted whoever owns the object. False if unknown. */
   @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy.
-  private boolean holdsPermittedValue(CodePolicy policy, Object owner) {
+  private boolean isPermittedValue(CodePolicy policy, @Nullable Object value) {
     Verdict verdict = lastVerdict;
-    return verdict != null
-        && verdict.policy == policy
-        && isFinal(field)
-        && verdict.containsValue(readValue(field, owner));
+    return isFinal
+        && (value == null
+            || (verdict != null && verdict.policy == policy && verdict.containsValue(value)));
   }
 
   @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy and one object.
@@ -291,7 +308,7 @@ final class FieldAccess {
       verdict =
           new Verdict(
               policy,
-              policy.trustsClass(field.getDeclaringClass()) || policy.trustsLocation(location),
+              isTrusted(policy),
               policy.trustsMember(name) || SharedValues.isDeclaredConstant(field),
               new Object[0]);
       lastVerdict = verdict;
@@ -299,7 +316,7 @@ final class FieldAccess {
     if (verdict.isTrusted) {
       return null;
     }
-    if (!isFinal(field) && !verdict.isDeclared) {
+    if (!isFinal && !verdict.isDeclared) {
       if (!isTracked.get()) {
         isTracked.set(true);
       }

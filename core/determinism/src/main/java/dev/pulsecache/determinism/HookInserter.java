@@ -52,6 +52,8 @@ import java.util.stream.Collectors;
 final class HookInserter implements CodeTransform {
   private static final ClassDesc HOOKS = ClassDesc.of(Hooks.class.getName());
   private static final MethodTypeDesc OBJECT_CONSUMER = MethodTypeDesc.of(CD_void, CD_Object);
+  private static final MethodTypeDesc READ_CONSUMER =
+      MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
   private static final DynamicCallSiteDesc ALLOCATION_HOOK =
       DynamicCallSiteDesc.of(
           ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkAllocation", CD_CallSite), OBJECT_CONSUMER);
@@ -278,13 +280,21 @@ final class HookInserter implements CodeTransform {
 
   private void instrumentAccess(CodeBuilder code, FieldInstruction access) {
     boolean isWide = TypeKind.from(access.typeSymbol()).slotSize() == 2;
-    DynamicCallSiteDesc readHook = describeHook("linkRead", OBJECT_CONSUMER, access.field());
+    boolean isPrimitive = access.typeSymbol().isPrimitive();
+    DynamicCallSiteDesc readHook = describeHook("linkRead", READ_CONSUMER, access.field());
     DynamicCallSiteDesc writeHook = describeHook("linkWrite", OBJECT_CONSUMER, access.field());
     switch (access.opcode()) {
-      case GETFIELD -> code.dup().invokedynamic(readHook).with(access);
+      // The read is repeated after the hook, which may have begun to track the field.
+      case GETFIELD ->
+          (isPrimitive ? code.dup().aconst_null() : code.dup().dup().with(access))
+              .invokedynamic(readHook)
+              .with(access);
       case GETSTATIC -> {
-        code.with(access); // Initializes the class before the hook reads the field.
-        (isWide ? code.pop2() : code.pop()).aconst_null().invokedynamic(readHook).with(access);
+        code.aconst_null().with(access); // Initializes the class before the hook reads the field.
+        if (isPrimitive) {
+          (isWide ? code.pop2() : code.pop()).aconst_null();
+        }
+        code.invokedynamic(readHook).with(access);
       }
       case PUTSTATIC -> code.with(access).aconst_null().invokedynamic(writeHook);
       default -> {

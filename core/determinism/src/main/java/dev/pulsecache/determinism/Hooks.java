@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What instrumented code calls; not for other use. Each hook is an {@code invokedynamic}
  * instruction. One that can never report a violation is linked to an empty method, which the
- * compiler removes.
+ * compiler removes. So is one that cannot under the {@link SolePolicy}.
  *
  * <p>The bootstrap method for a member receives the operand of the instruction that it checks, and
  * the name of the method that contains it.
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Hooks {
   private static final MethodHandle RUN = findMethod(Runnable.class, "run");
   private static final MethodHandle ACCEPT = findMethod(Consumer.class, "accept", Object.class);
+  private static final MethodHandle CHECK_READ =
+      findMethod(BiConsumer.class, "accept", Object.class, Object.class);
 
   private static final Pattern CURRENCY_PATTERN = Pattern.compile("(?i)¤|,[\\s']*currency");
 
@@ -49,7 +52,8 @@ public final class Hooks {
         new MemberUse(new Location(caller.lookupClass(), callerMethod), owner, name, descriptor);
     return use.isAlwaysPermitted()
         ? linkEmpty(type)
-        : new ConstantCallSite(RUN.bindTo((Runnable) use::checkCurrentRun));
+        : new ConstantCallSite(
+            SolePolicy.guardHook(RUN.bindTo((Runnable) use::checkCurrentRun), use::isPermitted));
   }
 
   /**
@@ -114,7 +118,7 @@ public final class Hooks {
     return linkRunHook(run -> run.createdExtensionClass = owner);
   }
 
-  /** Links the hook before a field read. It takes the owner, or null for a static field. */
+  /** Links the hook before a field read. It takes the arguments of {@link FieldAccess.ReadHook}. */
   public static CallSite linkRead(
       Lookup caller,
       String hookName,
@@ -124,7 +128,11 @@ public final class Hooks {
       String descriptor,
       String callerMethod) {
     var location = new Location(caller.lookupClass(), callerMethod);
-    return linkConsumer(type, FieldAccess.createReadHook(location, owner, name, descriptor));
+    FieldAccess.ReadHook hook = FieldAccess.createReadHook(location, owner, name, descriptor);
+    return hook == null
+        ? linkEmpty(type)
+        : new ConstantCallSite(
+            SolePolicy.guardHook(CHECK_READ.bindTo(hook.check()), hook.isTrusted()));
   }
 
   /** Links the hook after an assignment. It takes the owner, or null for a static field. */

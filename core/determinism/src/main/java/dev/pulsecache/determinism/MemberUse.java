@@ -49,9 +49,20 @@ final class MemberUse {
     return verdict.violation;
   }
 
-  private @Nullable Violation computeViolation(CodePolicy policy) {
+  boolean isPermitted(CodePolicy policy) {
+    return findUntrustedName(policy) == null;
+  }
+
+  private @Nullable String findUntrustedName(CodePolicy policy) {
     String member = unlistedNames.get(policy.profile);
-    if (member == null || policy.trustsMember(member) || policy.trustsLocation(location)) {
+    return member == null || policy.trustsMember(member) || policy.trustsLocation(location)
+        ? null
+        : member;
+  }
+
+  private @Nullable Violation computeViolation(CodePolicy policy) {
+    String member = findUntrustedName(policy);
+    if (member == null) {
       return null;
     }
     String failure = ApplicationCode.findFailure(owner);

@@ -253,6 +253,21 @@ class CheckedRunTest {
   }
 
   @Test
+  void distinguishesManyOwnedObjectsFromSharedOneAtOneInstruction() {
+    assertThat(findMember(() -> sumCounts(new Counter()))).isNull();
+    assertThat(findMember(() -> sumCounts(SHARED_COUNTER))).isEqualTo(PREFIX + "$Counter.count");
+  }
+
+  private static long sumCounts(Counter last) {
+    List<Counter> counters = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      counters.add(new Counter());
+    }
+    counters.add(last);
+    return counters.stream().mapToLong(counter -> counter.count).sum();
+  }
+
+  @Test
   void limitsNumberOfOwnedObjects() {
     Supplier<?> code =
         () -> {
