@@ -2,7 +2,6 @@ package dev.pulsecache.determinism;
 
 import dev.pulsecache.determinism.ValueInspector.Inspection;
 import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -15,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedRun {
   /** Bounds the memory of a run that allocates many temporary objects. */
   static final int MAX_OWNED_COUNT = 1_000_000;
-
-  private static final int MIN_ARRAY_LENGTH = 8;
-  private static final int MAX_ARRAY_LENGTH = 64;
-  private static final Object[] NO_OBJECTS = {};
 
   private static final Violation TOO_MANY_OBJECTS =
       new Violation(
@@ -107,16 +102,9 @@ public final class CheckedRun {
 
   final CodePolicy policy;
   private final RunListener listener;
+  private final AllocatedObjects allocatedObjects = new AllocatedObjects();
 
-  /**
-   * The first allocated objects. Searching them is cheaper than an object's
-   * first identity hash, which is a call into the JVM.
-   */
-  private @Nullable Object[] allocatedObjects = NO_OBJECTS;
-
-  private int allocatedCount;
-
-  /** All other objects. */
+  /** The objects that are given or captured. */
   private @Nullable IdentityHashMap<Object, Origin> origins;
 
   private @Nullable Set<Object> codecOwners;
@@ -239,24 +227,16 @@ public final class CheckedRun {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Ownership is by identity.
   private synchronized boolean tryAddObject(Object object, Origin origin) {
-    if (origin == Origin.ALLOCATED && allocatedCount < MAX_ARRAY_LENGTH) {
-      // The constructor of each superclass has a hook too.
-      if (allocatedCount == 0 || allocatedObjects[allocatedCount - 1] != object) {
-        if (allocatedCount == allocatedObjects.length) {
-          allocatedObjects =
-              Arrays.copyOf(allocatedObjects, Math.max(MIN_ARRAY_LENGTH, 2 * allocatedCount));
-        }
-        allocatedObjects[allocatedCount++] = object;
-      }
+    if (allocatedObjects.getCount() + (origins == null ? 0 : origins.size()) >= MAX_OWNED_COUNT) {
+      return false;
+    }
+    if (origin == Origin.ALLOCATED) {
+      allocatedObjects.addObject(object);
       return true;
     }
     if (origins == null) {
       origins = new IdentityHashMap<>();
-    }
-    if (allocatedCount + origins.size() >= MAX_OWNED_COUNT) {
-      return false;
     }
     Origin previous = origins.put(object, origin);
     if (previous != null && previous.compareTo(origin) < 0) {
@@ -265,12 +245,9 @@ public final class CheckedRun {
     return true;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Ownership is by identity.
   private synchronized @Nullable Origin findOrigin(Object object) {
-    for (int index = allocatedCount - 1; index >= 0; index--) {
-      if (allocatedObjects[index] == object) {
-        return Origin.ALLOCATED;
-      }
+    if (allocatedObjects.containsObject(object)) {
+      return Origin.ALLOCATED;
     }
     return origins == null ? null : origins.get(object);
   }
