@@ -101,12 +101,12 @@ public final class WorkloadOptions {
   public LocalCluster startDetached(List<Path> workloadFiles, Path stateDirectory)
       throws IOException, InterruptedException {
     WorkloadDeployment deployment = createDeployment(workloadFiles, 1, null, null);
-    LaunchOptions options = deployment.createLaunchOptions(false);
     CpuLayout cpus = CpuLayout.create(null).withoutGenerator();
     if (!deployment.getZones().isEmpty()) {
       cpus.checkZones(deployment.getZones());
-      options = options.withCpuList(cpus.getServerCpuList());
     }
+    LaunchOptions options =
+        deployment.createLaunchOptions(false).withCpuList(cpus.getServerCpuList());
     var detachedDatabase = new DetachedDatabase(stateDirectory);
     detachedDatabase.checkAbsent();
     WorkloadDatabase database =

@@ -38,7 +38,9 @@ class SolePolicyTest {
       ApplicationCode.addOrganization(Handler.class);
       CodePolicy first =
           createPolicy(
-              "java.lang.System.nanoTime", "java.lang.Runtime.getRuntime", PREFIX + ".Handler.Settings.*");
+              "java.lang.System.nanoTime",
+              "java.lang.Runtime.getRuntime",
+              PREFIX + ".Handler.Settings.*");
       System.out.println(listViolations(first, COMPILATION_RUN_COUNT));
       System.out.println(listViolations(createPolicy("java.lang.Runtime.*"), 1));
       System.out.println(listViolations(first, 1));

@@ -1,8 +1,6 @@
 package dev.pulsecache.transport;
 
 import io.netty.channel.EventLoop;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -10,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link IoLoop} on epoll and one daemon thread at a time. An iteration runs tasks and timers
@@ -19,8 +17,9 @@ import org.slf4j.LoggerFactory;
  * awake.
  */
 public final class EpollLoop implements IoLoop {
-  private static final Logger logger = LoggerFactory.getLogger(EpollLoop.class);
   private static final long SHUTDOWN_TIMEOUT_S = 5;
+
+  private static volatile @Nullable Function<IoLoop, LoopObserver> observerFactory;
 
   private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
@@ -31,24 +30,17 @@ public final class EpollLoop implements IoLoop {
     nettyLoop = new NettyLoop(threadName, this::finishIteration, GuardedTask::runTask);
   }
 
-  /**
-   * Creates a loop that takes part in {@link CoreSharing} if the property {@code pulse.coreTable}
-   * names a file. That cuts the tail latency of a host with more busy loops than cores severalfold.
-   * It is off by default because it cannot see the load of other programs; set it on hosts that run
-   * little else. See journal/core-sharing.md.
-   */
+  /** Sets the source of the observers of the loops that {@link #createCoordinated} creates. */
+  public static void setObserverFactory(Function<IoLoop, LoopObserver> factory) {
+    observerFactory = factory;
+  }
+
+  /** Creates a loop that serves requests, and so has an observer if a tool has set a factory. */
   public static EpollLoop createCoordinated(String threadName) {
     var loop = new EpollLoop(threadName);
-    String tableFile = System.getProperty("pulse.coreTable", "");
-    if (!tableFile.isEmpty()) {
-      try {
-        var sharing = new CoreSharing(new CoreTable(Path.of(tableFile)), loop.nettyLoop.throttle);
-        loop.execute(() -> loop.nettyLoop.setOwnerChangeListener(sharing::releaseThread));
-        loop.scheduleWithFixedDelay(sharing::updateAssignment, CoreSharing.INTERVAL_NS);
-      } catch (IOException e) {
-        logger.warn(
-            "Cores are not shared, because pulse.coreTable={} cannot be mapped", tableFile, e);
-      }
+    Function<IoLoop, LoopObserver> factory = observerFactory;
+    if (factory != null) {
+      loop.execute(() -> loop.nettyLoop.setObserver(factory.apply(loop)));
     }
     return loop;
   }

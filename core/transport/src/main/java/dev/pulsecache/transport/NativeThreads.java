@@ -10,28 +10,15 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.BitSet;
 
 /** The Linux scheduler's view of a thread. For a virtual thread, that is its carrier. */
 public final class NativeThreads {
-  /** Enough for the kernel's limit of 8,192 cores. */
-  private static final long MASK_WORD_COUNT = 128;
-
-  private static final int SCHED_OTHER = 0;
-  private static final int SCHED_BATCH = 3;
   private static final int PRIO_PROCESS = 0;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_WORD_COUNT = 18;
   private static final int RU_NVCSW_INDEX = 16;
 
-  private static final MethodHandle GETTID = findFunction("gettid");
   private static final MethodHandle GETRUSAGE = findFunction("getrusage", JAVA_INT, ADDRESS);
-  private static final MethodHandle GET_AFFINITY =
-      findFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
-  private static final MethodHandle SET_AFFINITY =
-      findFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
-  private static final MethodHandle SET_SCHEDULER =
-      findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle SETPRIORITY =
       findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
@@ -57,46 +44,8 @@ public final class NativeThreads {
     }
   }
 
-  static int getThreadId() {
-    try {
-      return (int) GETTID.invokeExact();
-    } catch (Throwable e) {
-      throw new IllegalStateException("gettid failed", e);
-    }
-  }
-
-  /** Returns the cores that the thread may use, or none if it has exited. */
-  static BitSet getAffinity(int threadId) {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
-      var _ = (int) GET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
-      return BitSet.valueOf(mask.toArray(JAVA_LONG));
-    } catch (Throwable e) {
-      throw new IllegalStateException("sched_getaffinity(" + threadId + ") failed", e);
-    }
-  }
-
-  /** Restricts the thread to {@code cores}. Has no effect if the kernel refuses. */
-  static void setAffinity(int threadId, BitSet cores) {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
-      var _ = (int) SET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
-    } catch (Throwable e) {
-      throw new IllegalStateException("sched_setaffinity(" + threadId + ") failed", e);
-    }
-  }
-
-  /** A batch thread preempts no other when it wakes up. Has no effect if the kernel refuses. */
-  static void setBatchPolicy(int threadId, boolean isBatch) {
-    try (var arena = Arena.ofConfined()) {
-      int policy = isBatch ? SCHED_BATCH : SCHED_OTHER;
-      var _ = (int) SET_SCHEDULER.invokeExact(threadId, policy, arena.allocate(JAVA_INT));
-    } catch (Throwable e) {
-      throw new IllegalStateException("sched_setscheduler(" + threadId + ") failed", e);
-    }
-  }
-
-  static MethodHandle findFunction(String name, MemoryLayout... parameters) {
+  /** Returns a function of the C library that returns an {@code int}. */
+  public static MethodHandle findFunction(String name, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));

@@ -24,8 +24,6 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private static final long PREEMPTIBLE_QUANTUM_NS = 20_000_000;
   private static final long THREAD_RETRY_DELAY_NS = 50_000_000;
 
-  final PollThrottle throttle = new PollThrottle();
-
   private final String threadName;
   private final ThreadFactory threadFactory;
   private final Runnable iterationFinisher;
@@ -34,7 +32,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
   // Confined to the owner.
   private final RankedQueue<PreemptibleTask> preemptibleTasks = new RankedQueue<>();
-  private Runnable ownerChangeListener = () -> {};
+  private LoopObserver observer = LoopObserver.NONE;
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
 
@@ -72,9 +70,9 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     return thread == owner;
   }
 
-  /** Sets what a new owner runs first. Event loop only. */
-  void setOwnerChangeListener(Runnable listener) {
-    ownerChangeListener = listener;
+  /** Event loop only. */
+  void setObserver(LoopObserver observer) {
+    this.observer = observer;
   }
 
   void addPreemptibleTask(PreemptibleTask task) {
@@ -92,7 +90,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     if (!isShuttingDown()) {
       runWatchdog();
     }
-    taskRunner.accept(ownerChangeListener);
+    taskRunner.accept(observer::handleThreadChange);
     isTerminating = true;
     execute(() -> {}); // Keeps the next poll from blocking.
     super.run();
@@ -100,9 +98,9 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
   private void pollSockets() {
     if (!hasTasks()) {
-      throttle.awaitNextPoll();
+      observer.awaitNextPoll();
     }
-    throttle.recordEvents(runIo());
+    observer.recordEvents(runIo());
   }
 
   private void runWatchdog() {
@@ -139,7 +137,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
     @Override
     public void run() {
-      taskRunner.accept(ownerChangeListener);
+      taskRunner.accept(observer::handleThreadChange);
       if (currentTask != null) {
         taskRunner.accept(currentTask::handlePreemption);
       }

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.process;
 
+import dev.pulsecache.bench.cores.CoreSharing;
 import dev.pulsecache.bench.service.TtlCache;
 import dev.pulsecache.bench.service.WorkloadApplication;
 import dev.pulsecache.config.ClusterConfig;
@@ -17,6 +18,9 @@ public final class BenchProcessMain {
   private static final String FAULTS_PROPERTY = "pulse.bench.faults";
   private static final String ZONE_ROUND_TRIP_PROPERTY = "pulse.bench.zoneRoundTripNs";
 
+  /** The cores of the launcher, of which a process may have only a part. */
+  private static final String CORE_COUNT_PROPERTY = "pulse.bench.coreCount";
+
   private BenchProcessMain() {}
 
   /**
@@ -28,6 +32,7 @@ public final class BenchProcessMain {
     List<String> options = new ArrayList<>();
     options.add("-D" + MODE_PROPERTY + "=" + mode.name());
     options.add("-D" + FAULTS_PROPERTY + "=" + acceptsFaults);
+    options.add("-D" + CORE_COUNT_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
     if (zoneRoundTrip.isPositive()) {
       options.add("-D" + ZONE_ROUND_TRIP_PROPERTY + "=" + zoneRoundTrip.toNanos());
     }
@@ -39,6 +44,8 @@ public final class BenchProcessMain {
   }
 
   private static ProcessOptions createOptions(ClusterConfig config, ProcessConfig processConfig) {
+    CoreSharing.enableIfCrowded(
+        config, processConfig, Integer.getInteger(CORE_COUNT_PROPERTY, Integer.MAX_VALUE));
     var mode =
         BenchmarkMode.valueOf(System.getProperty(MODE_PROPERTY, BenchmarkMode.STRICT.name()));
     TtlCache ttlCache =

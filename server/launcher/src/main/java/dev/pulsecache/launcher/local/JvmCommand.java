@@ -79,10 +79,9 @@ public final class JvmCommand {
             config.memory(), process, userOptions, MachineMemory.read(), processCount);
     if (processCount > coreCount) {
       command.addAll(SHARED_CORE_OPTIONS);
-      if (process.linkAddress().isLoopback()) {
-        command.add("-Dpulse.coreTable=/dev/shm/pulse-cores-" + System.getProperty("user.name"));
-        // Code on a pinned event loop would otherwise count one processor.
-        command.add("-XX:ActiveProcessorCount=" + (cores.isEmpty() ? coreCount : cores.size()));
+      if (!cores.isEmpty()) {
+        // The JVM would otherwise count the cores of the calling thread, which may have fewer.
+        command.add("-XX:ActiveProcessorCount=" + cores.size());
       }
     }
     command.addAll(

@@ -1,4 +1,4 @@
-package dev.pulsecache.transport;
+package dev.pulsecache.bench.cores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,8 @@
-package dev.pulsecache.transport;
+package dev.pulsecache.bench.cores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.transport.CoreTable.Assignment;
+import dev.pulsecache.bench.cores.CoreTable.Assignment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;

@@ -1,5 +1,12 @@
-package dev.pulsecache.transport;
+package dev.pulsecache.bench.cores;
 
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.transport.EpollLoop;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.LoopObserver;
+import dev.pulsecache.transport.SystemClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -11,14 +18,20 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Schedules an event loop's thread as a {@link CoreTable} assigns it. Event loop only. See
  * journal/core-sharing.md.
  */
-final class CoreSharing {
-  static final long INTERVAL_NS = 250_000_000;
+public final class CoreSharing implements LoopObserver {
+  private static final Logger logger = LoggerFactory.getLogger(CoreSharing.class);
 
+  /** Overrides the table's file. Empty turns sharing off. */
+  private static final String TABLE_PROPERTY = "pulse.coreTable";
+
+  private static final long INTERVAL_NS = 250_000_000;
   private static final int SMOOTHING_DIVISOR = 4;
 
   /** The process's first thread keeps the affinity that the operator gave the process. */
@@ -28,7 +41,7 @@ final class CoreSharing {
   private static final AtomicLong CHECKED_THREAD_COUNT = new AtomicLong();
 
   private final CoreTable table;
-  private final PollThrottle throttle;
+  private final PollThrottle throttle = new PollThrottle();
 
   private CoreTable.Assignment assignment = CoreTable.Assignment.NONE;
   private int threadId;
@@ -36,9 +49,47 @@ final class CoreSharing {
   private long lastCpuNs;
   private int loadPermille;
 
-  CoreSharing(CoreTable table, PollThrottle throttle) {
+  CoreSharing(CoreTable table) {
     this.table = table;
-    this.throttle = throttle;
+  }
+
+  /** Applies to this process's loops if its cluster has more loopback processes than cores. */
+  public static void enableIfCrowded(ClusterConfig config, ProcessConfig process, int coreCount) {
+    Address address = process.linkAddress();
+    long processCount =
+        config.getProcesses().stream()
+            .filter(other -> other.linkAddress().host().equals(address.host()))
+            .count();
+    String tableFile =
+        System.getProperty(
+            TABLE_PROPERTY,
+            address.isLoopback() && processCount > coreCount
+                ? "/dev/shm/pulse-cores-" + System.getProperty("user.name")
+                : "");
+    if (!tableFile.isEmpty()) {
+      EpollLoop.setObserverFactory(loop -> startSharing(loop, Path.of(tableFile)));
+    }
+  }
+
+  private static LoopObserver startSharing(IoLoop loop, Path tableFile) {
+    try {
+      var sharing = new CoreSharing(new CoreTable(tableFile));
+      loop.scheduleWithFixedDelay(sharing::updateAssignment, INTERVAL_NS);
+      return sharing;
+    } catch (IOException e) {
+      logger.warn("Cores are not shared, because {} cannot be mapped", tableFile, e);
+      return NONE;
+    }
+  }
+
+  @Override
+  public void awaitNextPoll() {
+    throttle.awaitNextPoll();
+  }
+
+  @Override
+  public void recordEvents(int eventCount) {
+    throttle.recordEvents(eventCount);
   }
 
   /** Call it every {@link #INTERVAL_NS}. */
@@ -46,7 +97,7 @@ final class CoreSharing {
     long nowNs = System.nanoTime();
     long cpuNs = SystemClock.INSTANCE.getThreadCpuNs();
     if (threadId == 0) {
-      threadId = NativeThreads.getThreadId();
+      threadId = ThreadAffinity.getThreadId();
       LOOP_THREAD_IDS.add(threadId);
       applyAssignment(threadId, assignment);
     } else {
@@ -59,7 +110,7 @@ final class CoreSharing {
     CoreTable.Assignment previous = assignment;
     assignment =
         table.publishLoad(
-            NativeThreads.getAffinity(PROCESS_ID),
+            ThreadAffinity.getAffinity(PROCESS_ID),
             loadPermille,
             (int) TimeUnit.NANOSECONDS.toSeconds(nowNs));
     if (!assignment.equals(previous)) {
@@ -71,8 +122,9 @@ final class CoreSharing {
     }
   }
 
-  /** Unpins the loop's thread. Call it when the loop stops, or has moved to another thread. */
-  void releaseThread() {
+  /** Unpins the loop's previous thread. */
+  @Override
+  public void handleThreadChange() {
     if (assignment.isPinned()) {
       assignment = CoreTable.Assignment.NONE;
       CHECKED_THREAD_COUNT.set(0);
@@ -91,7 +143,7 @@ final class CoreSharing {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         int id = Integer.parseInt(thread.getFileName().toString());
-        if (!LOOP_THREAD_IDS.contains(id) && NativeThreads.getAffinity(id).cardinality() == 1) {
+        if (!LOOP_THREAD_IDS.contains(id) && ThreadAffinity.getAffinity(id).cardinality() == 1) {
           applyAssignment(id, CoreTable.Assignment.NONE);
         }
       }
@@ -101,12 +153,12 @@ final class CoreSharing {
   }
 
   private static void applyAssignment(int threadId, CoreTable.Assignment assignment) {
-    BitSet cores = NativeThreads.getAffinity(PROCESS_ID);
+    BitSet cores = ThreadAffinity.getAffinity(PROCESS_ID);
     if (assignment.isPinned()) {
       cores.clear();
       cores.set(assignment.core());
     }
-    NativeThreads.setAffinity(threadId, cores);
-    NativeThreads.setBatchPolicy(threadId, assignment.isBatched());
+    ThreadAffinity.setAffinity(threadId, cores);
+    ThreadAffinity.setBatchPolicy(threadId, assignment.isBatched());
   }
 }

@@ -1,8 +1,10 @@
-package dev.pulsecache.transport;
+package dev.pulsecache.bench.cores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import dev.pulsecache.transport.EpollLoop;
+import dev.pulsecache.transport.IoLoop;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -13,12 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 class CoreSharingTest {
   @AutoClose private final IoLoop loop = new EpollLoop("test-loop");
   @AutoClose private final IoLoop childLoop = new EpollLoop("test-child");
-  private final BitSet allowedCores = NativeThreads.getAffinity(0);
+  private final BitSet allowedCores = ThreadAffinity.getAffinity(0);
 
   @TempDir Path directory;
 
   private static BitSet getAffinity(IoLoop loop) {
-    return loop.submit(() -> NativeThreads.getAffinity(0)).join();
+    return loop.submit(() -> ThreadAffinity.getAffinity(0)).join();
   }
 
   private CoreTable openTable() {
@@ -33,7 +35,7 @@ class CoreSharingTest {
 
   @Test
   void pinsOnlyTheLoopAndOnlyUntilReleased() {
-    var sharing = new CoreSharing(openTable(), new PollThrottle());
+    var sharing = new CoreSharing(openTable());
     loop.runUnlessStopped(
         () -> {
           updateOnSaturatedHost(sharing);
@@ -44,7 +46,7 @@ class CoreSharingTest {
     assertThat(getAffinity(loop).cardinality()).isOne();
     assertThat(getAffinity(childLoop)).isEqualTo(allowedCores);
 
-    loop.runUnlessStopped(sharing::releaseThread);
+    loop.runUnlessStopped(sharing::handleThreadChange);
     assertThat(getAffinity(loop)).isEqualTo(allowedCores);
   }
 }

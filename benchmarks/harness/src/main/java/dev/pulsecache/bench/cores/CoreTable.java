@@ -1,4 +1,4 @@
-package dev.pulsecache.transport;
+package dev.pulsecache.bench.cores;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
