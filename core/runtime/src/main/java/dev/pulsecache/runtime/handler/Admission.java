@@ -6,6 +6,7 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.scheduler.HandlerScheduler;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +23,23 @@ public final class Admission {
   /** Shedding does not shorten a queue of fewer requests than this by much. */
   private static final int MIN_SHEDDING_HANDLER_COUNT = 32;
 
+  /** A rank whose slices wait for less has no backlog of its own. */
+  private static final long MIN_RANK_DELAY_NS = 100_000_000;
+
   /** An event loop or a worker queue that does not move for this long is stuck. */
   private static final long STALL_TIMEOUT_NS = 5_000_000_000L;
 
   final RunningHandlers runningHandlers;
   private final Collection<HostedEndpoint> endpoints;
+  private final HandlerScheduler scheduler;
   private final Clock clock;
   private final AtomicBoolean wasServing = new AtomicBoolean(true);
   private volatile long lastTickNs;
   private volatile boolean areAllEndpointsStuck;
   private long standingDelayNs;
 
-  Admission(Collection<HostedEndpoint> endpoints, Clock clock) {
+  Admission(Collection<HostedEndpoint> endpoints, HandlerScheduler scheduler, Clock clock) {
+    this.scheduler = scheduler;
     this.endpoints = endpoints;
     this.clock = clock;
     this.runningHandlers = new RunningHandlers(clock, HeapShare.HANDLER_THREADS.getBytes());
@@ -60,10 +66,17 @@ public final class Admission {
     if (queueDelay.isOverloaded(request.getCriticalityRank())
         && !(request instanceof ClientRequest)
         && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
-        && queueDelay.isSheddable(request.frame)) {
+        && queueDelay.isSheddable(request.frame)
+        && !overtakesBacklog(request)) {
       return Failures.SHED;
     }
     return runningHandlers.findRefusal(request);
+  }
+
+  /** Returns whether the standing delay is that of lower ranks, which {@code request} avoids. */
+  private boolean overtakesBacklog(IncomingRequest request) {
+    int rank = request.getCriticalityRank();
+    return rank > 0 && scheduler.getDelayNs(request.endpoint.schedule, rank) < MIN_RANK_DELAY_NS;
   }
 
   void tick(long nowNs, long loopDelayNs) {

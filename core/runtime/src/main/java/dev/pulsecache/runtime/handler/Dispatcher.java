@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.handler;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.Criticality;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.protocol.CallKey;
@@ -20,6 +21,7 @@ import dev.pulsecache.protocol.manager.Rerun;
 import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
+import dev.pulsecache.runtime.admission.RequestCriticality;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
@@ -47,6 +49,9 @@ public final class Dispatcher {
   /** Longer than a probe lasts. */
   private static final long RERUN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A write waits for a re-run. */
+  private static final int RERUN_RANK = RequestCriticality.getRank(Criticality.HIGH);
+
   private static final long AUDIT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   final Queue<PeerRequest> requestsWithDeferredNotice = new ArrayDeque<>();
@@ -73,7 +78,7 @@ public final class Dispatcher {
     this.cacheSwitch = new CacheSwitch(manager, endpoints.values(), config.cacheModes());
     this.auditor = caller.getAuditor();
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
-    this.admission = new Admission(endpoints.values(), clock);
+    this.admission = new Admission(endpoints.values(), services.scheduler(), clock);
     this.admissionController = new AdmissionController(clock);
     this.requestTimeoutNs = config.requestTimeout().toNanos();
     manager.setRerunExecutor(this::startRerun);
@@ -314,7 +319,11 @@ public final class Dispatcher {
         rerun.getKey(),
         /* request= */ null,
         new CallPolicy(
-            new ExecutionMode.EarlyCutoff(rerun), clock.getMonotonicNs() + RERUN_TIMEOUT_NS, null),
+            new ExecutionMode.EarlyCutoff(rerun),
+            clock.getMonotonicNs() + RERUN_TIMEOUT_NS,
+            null,
+            RERUN_RANK,
+            _ -> {}),
         true,
         (status, body, readSet) -> {
           if (status.isCacheable() && readSet.getUnsavedReason() == null) {
@@ -381,6 +390,11 @@ public final class Dispatcher {
     @Override
     public void deliver(IncomingRequest request, Outcome outcome) {
       request.finishWork(outcome);
+    }
+
+    @Override
+    public int getRank(IncomingRequest request) {
+      return request.getCriticalityRank();
     }
   }
 }
