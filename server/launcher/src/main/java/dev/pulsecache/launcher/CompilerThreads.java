@@ -11,9 +11,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of the JIT compiler's threads once the process has warmed up. A fault
- * deoptimizes code in many processes at once, and their compilers would otherwise take half of a
- * host's CPU time during the recovery. See journal/leader-takeover.md.
+ * Lowers the priority of the JIT compiler's threads. After a start or a fault, many processes
+ * compile at once, and would otherwise leave their requests a third of a host's CPU time. The second
+ * tier, which does most of that work, is lowered at once. The first tier follows after a minute,
+ * because interpreted code is too slow to wait for it. See journal/cold-start.md.
  *
  * <p>A replica's first-tier compiler keeps its priority. Only a leader runs the application's
  * functions, so a new one interprets them while all its clients wait. See
@@ -27,23 +28,24 @@ final class CompilerThreads {
 
   private CompilerThreads() {}
 
-  static void lowerPriorityAfterWarmUp(boolean isReplica) {
+  static void lowerPrioritiesInBackground(boolean isReplica) {
     Thread.ofPlatform()
         .name("pulse-compiler-priority")
         .daemon()
         .start(
             () -> {
               try {
+                lowerPriority("C2");
                 Thread.sleep(WARM_UP_DURATION);
-                lowerPriority(isReplica);
+                lowerPriority(isReplica ? "C2" : "C[12]");
               } catch (IOException | InterruptedException e) {
                 logger.warn("Cannot lower the priority of the compiler threads", e);
               }
             });
   }
 
-  static void lowerPriority(boolean isReplica) throws IOException {
-    listThreadIds(isReplica ? "C2" : "C[12]")
+  static void lowerPriority(String compilerPattern) throws IOException {
+    listThreadIds(compilerPattern)
         .forEach(threadId -> NativeThreads.setNiceValue(threadId, NICE_VALUE));
   }
 

@@ -84,7 +84,7 @@ public final class ProcessRunner {
     var watcher = new ClusterFileWatcher(clusterFile, arguments[3]);
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getOwnProcess(arguments[3], hasZone ? arguments[5] : null);
-    CompilerThreads.lowerPriorityAfterWarmUp(processConfig instanceof ReplicaConfig);
+    CompilerThreads.lowerPrioritiesInBackground(processConfig instanceof ReplicaConfig);
     ReplicaHistory history =
         processConfig instanceof ReplicaConfig replica
             ? new ReplicaHistory(

@@ -33,13 +33,13 @@ class CompilerThreadsTest {
   public static void main(String[] arguments) throws IOException {
     int initialValue = readNiceValue("/proc/thread-self");
 
-    CompilerThreads.lowerPriority(/* isReplica= */ true);
+    CompilerThreads.lowerPriority("C2");
 
     assertThat(CompilerThreads.listThreadIds("C[12]"))
         .extracting(threadId -> readNiceValue("/proc/self/task/" + threadId))
         .containsExactlyInAnyOrder(initialValue, CompilerThreads.NICE_VALUE);
 
-    CompilerThreads.lowerPriority(/* isReplica= */ false);
+    CompilerThreads.lowerPriority("C[12]");
 
     assertThat(readNiceValue("/proc/thread-self")).isEqualTo(initialValue);
     assertThat(CompilerThreads.listThreadIds("C[12]"))

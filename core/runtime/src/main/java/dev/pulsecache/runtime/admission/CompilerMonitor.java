@@ -4,12 +4,12 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 
-/** Detects that this JVM's just-in-time compilers are busy. Event loop only. */
+/** Detects that this JVM's just-in-time compilers are busy. Not thread-safe. */
 public final class CompilerMonitor {
   private static final long INTERVAL_NS = 500_000_000;
 
-  /** A compilation counts only when it ends, so one interval can miss a long one. */
-  private static final long HOLD_NS = 2_000_000_000L;
+  /** A compilation counts only when it ends, which takes seconds at a low priority. */
+  private static final long HOLD_NS = 5_000_000_000L;
 
   private final CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
   private long intervalStartNs = System.nanoTime();

@@ -11,6 +11,7 @@ import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.admission.CompilerMonitor;
 import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.store.client.StoreClient;
 import java.time.Duration;
@@ -29,8 +30,9 @@ public final class LeaderWarmUp {
   private static final int PAGE_COUNT = 64;
   private static final int WRITES_PER_PAGE = 4;
 
-  /** The compiler first has the replica's own start to finish. */
-  private static final Duration START_DELAY = Duration.ofSeconds(20);
+  // Between these delays, it waits for the compilers: in a cold cluster, clients need the cores.
+  private static final Duration MIN_START_DELAY = Duration.ofSeconds(20);
+  private static final Duration MAX_START_DELAY = Duration.ofSeconds(90);
 
   private static final Duration TERM_INTERVAL = Duration.ofMillis(200);
 
@@ -52,13 +54,23 @@ public final class LeaderWarmUp {
         .start(
             () -> {
               try {
-                Thread.sleep(START_DELAY);
+                waitForIdleCompilers();
                 WarmUpCluster.runAndLog(
                     "leader's", options, cluster -> runTerms(cluster, TERM_COUNT));
               } catch (InterruptedException _) {
                 // The process is stopping.
               }
             });
+  }
+
+  private static void waitForIdleCompilers() throws InterruptedException {
+    var monitor = new CompilerMonitor();
+    for (long elapsedS = 0; elapsedS < MAX_START_DELAY.toSeconds(); elapsedS++) {
+      if (!monitor.checkBusy() && elapsedS >= MIN_START_DELAY.toSeconds()) {
+        return;
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
   }
 
   static void runTerms(WarmUpCluster cluster, int termCount) throws InterruptedException {
