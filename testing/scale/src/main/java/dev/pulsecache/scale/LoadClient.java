@@ -231,16 +231,16 @@ final class LoadClient {
           });
     }
 
-    private boolean tryComplete() {
+    private boolean tryComplete(boolean hasFailed) {
       boolean wasOutstanding = attempts.remove(this);
       if (wasOutstanding) {
-        selector.releaseGateway(address);
+        selector.releaseGateway(address, hasFailed);
       }
       return wasOutstanding;
     }
 
     void handleFailure(Failure failure) {
-      if (!tryComplete()) {
+      if (!tryComplete(/* hasFailed= */ true)) {
         return;
       }
       boolean isWrite = request.invocation.endpoint().isWrite();
@@ -260,7 +260,7 @@ final class LoadClient {
     }
 
     private void handleReply(byte[] body) {
-      if (!tryComplete()) {
+      if (!tryComplete(/* hasFailed= */ false)) {
         return;
       }
       // The due time is in the schedule, and the latency is not shortened.

@@ -68,7 +68,7 @@ final class GatewayClient {
   }
 
   void completeAttempt(Attempt attempt, CallResult result, Address gateway) {
-    if (markComplete(attempt)) {
+    if (markComplete(attempt, /* hasFailed= */ false)) {
       var reply =
           new Event.Reply(
               attempt.invocation,
@@ -81,7 +81,7 @@ final class GatewayClient {
   }
 
   void failAttempt(Attempt attempt, Failure failure) {
-    if (markComplete(attempt)) {
+    if (markComplete(attempt, /* hasFailed= */ true)) {
       attempt.listener.handleFailure(failure, attempt.sentNs);
     }
   }
@@ -91,7 +91,7 @@ final class GatewayClient {
     if (++attempt.connectFailureCount == MAX_CONNECT_FAILURE_COUNT) {
       failAttempt(attempt, Failure.NOT_SENT);
     } else {
-      balancer.selector.releaseGateway(gateway);
+      balancer.selector.releaseGateway(gateway, /* hasFailed= */ true);
       dispatchAttempt(attempt, gateway);
     }
   }
@@ -122,10 +122,10 @@ final class GatewayClient {
         () -> Math.max(1, maxConnectionCount / balancer.getGatewayCount()));
   }
 
-  private boolean markComplete(Attempt attempt) {
+  private boolean markComplete(Attempt attempt, boolean hasFailed) {
     boolean wasIncomplete = incompleteAttempts.remove(attempt);
     if (wasIncomplete) {
-      balancer.selector.releaseGateway(requireNonNull(attempt.request).gateway);
+      balancer.selector.releaseGateway(requireNonNull(attempt.request).gateway, hasFailed);
     }
     return wasIncomplete;
   }

@@ -62,9 +62,10 @@ public final class GatewaySelector {
     return gateway;
   }
 
-  public void releaseGateway(Address gateway) {
+  /** {@code hasFailed} is whether the request got a status of 500 or above, or no response. */
+  public void releaseGateway(Address gateway, boolean hasFailed) {
     if (homeZones != null) {
-      homeZones.releaseGateway(gateway);
+      homeZones.releaseGateway(gateway, hasFailed);
     } else {
       getOutstandingCount(gateway).decrementAndGet();
     }

@@ -31,18 +31,16 @@ final class HomeZonePolicy {
   private static final int ZONE_SLACK_REQUEST_COUNT = 8;
   private static final double MAX_GATEWAY_LOAD_RATIO = 2;
 
-  /** After an outage of this length, a zone may be cold, and its users return gradually. */
-  private static final long MIN_COLD_OUTAGE_NS = 3 * RunClock.SECOND_NS;
-
-  private static final long RAMP_DURATION_NS = 30 * RunClock.SECOND_NS;
-
   private static final class Zone {
     final List<Address> readyGateways = new ArrayList<>();
+    final ZoneRamp ramp = new ZoneRamp();
     HashRing ring;
     int gatewayCount;
     int requestCount;
-    long lastReadyNs;
-    @Nullable Long lastColdNs;
+
+    // The requests that have ended in the current second.
+    int endedCount;
+    int failedCount;
 
     Zone(HashRing ring) {
       this.ring = ring;
@@ -50,6 +48,10 @@ final class HomeZonePolicy {
 
     double getReadyShare() {
       return (double) readyGateways.size() / Math.max(1, gatewayCount);
+    }
+
+    double getWeight() {
+      return getReadyShare() * ramp.getUserShare();
     }
   }
 
@@ -69,6 +71,7 @@ final class HomeZonePolicy {
   private final List<Zone> zones = new ArrayList<>();
   private final Map<@Nullable String, Zone> zonesByName = new HashMap<>();
   private final Map<Address, Gateway> gateways = new HashMap<>();
+  private long nextRampUpdateNs;
 
   HomeZonePolicy(LongSupplier clockNs) {
     this.clockNs = clockNs;
@@ -121,8 +124,32 @@ final class HomeZonePolicy {
     return address;
   }
 
-  synchronized void releaseGateway(Address address) {
-    addRequests(getGateway(address), -1);
+  synchronized void releaseGateway(Address address, boolean hasFailed) {
+    Gateway gateway = getGateway(address);
+    addRequests(gateway, -1);
+    gateway.zone.endedCount++;
+    gateway.zone.failedCount += hasFailed ? 1 : 0;
+  }
+
+  private void updateRamps() {
+    long nowNs = clockNs.getAsLong();
+    for (Zone zone : zones) {
+      zone.ramp.recordReadiness(!zone.readyGateways.isEmpty(), nowNs);
+    }
+    if (nowNs < nextRampUpdateNs) {
+      return;
+    }
+    nextRampUpdateNs = nowNs + RunClock.SECOND_NS;
+    double failureShare =
+        (double) zones.stream().mapToInt(zone -> zone.failedCount).sum()
+            / Math.max(1, zones.stream().mapToInt(zone -> zone.endedCount).sum());
+    for (Zone zone : zones) {
+      zone.ramp.updateLevel(
+          (double) zone.failedCount / Math.max(1, zone.endedCount) - failureShare,
+          zone.getReadyShare());
+      zone.endedCount = 0;
+      zone.failedCount = 0;
+    }
   }
 
   private static void addRequests(Gateway gateway, int count) {
@@ -131,17 +158,12 @@ final class HomeZonePolicy {
   }
 
   private Zone selectZone(long tenantNumber, int userPercentile, @Nullable Address excluded) {
-    long nowNs = clockNs.getAsLong();
+    updateRamps();
     int totalRequestCount = 0;
-    double totalReadyShare = 0;
+    double totalWeight = 0;
     for (Zone zone : zones) {
       totalRequestCount += zone.requestCount;
-      totalReadyShare += zone.getReadyShare();
-      if (!zone.readyGateways.isEmpty()) {
-        zone.lastReadyNs = nowNs;
-      } else if (nowNs - zone.lastReadyNs >= MIN_COLD_OUTAGE_NS) {
-        zone.lastColdNs = nowNs;
-      }
+      totalWeight += zone.getWeight();
     }
     Zone firstReady = null;
     for (int rank = 0; rank < zones.size(); rank++) {
@@ -152,11 +174,9 @@ final class HomeZonePolicy {
         continue;
       }
       double maxRequestCount =
-          MAX_ZONE_LOAD_RATIO * totalRequestCount * zone.getReadyShare() / totalReadyShare
+          MAX_ZONE_LOAD_RATIO * totalRequestCount * zone.getWeight() / totalWeight
               + ZONE_SLACK_REQUEST_COUNT;
-      if (zone.requestCount < maxRequestCount
-          && (zone.lastColdNs == null
-              || 100 * (nowNs - zone.lastColdNs) > userPercentile * RAMP_DURATION_NS)) {
+      if (userPercentile < 100 * zone.ramp.getUserShare() && zone.requestCount < maxRequestCount) {
         return zone;
       }
       firstReady = firstReady == null ? zone : firstReady;

@@ -197,7 +197,7 @@ final class TrafficSample extends SequentialExecutor {
     }
     GatewaySelector selector = selectors.get(random.nextInt(selectors.size()));
     Address gateway = selector.acquireGateway(new Invocation(endpoint, arguments), null, random);
-    selector.releaseGateway(gateway);
+    selector.releaseGateway(gateway, /* hasFailed= */ false);
     return gateway.port() - 1;
   }
 

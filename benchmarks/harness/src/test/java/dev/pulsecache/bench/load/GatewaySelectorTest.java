@@ -27,7 +27,7 @@ class GatewaySelectorTest {
     for (int count = 0; count < 1000; count++) {
       selected.add(selector.acquireGateway(new Invocation(null, ListValue.of()), null, random));
       if (!selected.getLast().equals(gateways.getFirst())) {
-        selector.releaseGateway(selected.getLast());
+        selector.releaseGateway(selected.getLast(), /* hasFailed= */ false);
       }
     }
 

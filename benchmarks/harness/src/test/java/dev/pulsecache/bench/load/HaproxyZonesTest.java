@@ -72,6 +72,7 @@ class HaproxyZonesTest {
           .build();
   private final HomeZonePolicy policy = new HomeZonePolicy(() -> 0);
   private volatile int unreadyZone = NO_ZONE;
+  private volatile int refusingZone = NO_ZONE;
   private Address balancer;
   private Process haproxy;
 
@@ -147,6 +148,23 @@ class HaproxyZonesTest {
   }
 
   @Test
+  void takesTheUsersBackFromAReturningZoneThatRefusesThem() {
+    int user = listUsers(1, 7, 10).findFirst().orElseThrow();
+    setUnreadyZone(1);
+    await()
+        .during(Duration.ofSeconds(4))
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> sendRead(user) == 2);
+    refusingZone = 1;
+
+    setUnreadyZone(NO_ZONE);
+
+    // The other tenant's requests succeed in zone 0.
+    waitUntil(() -> assertThat(List.of(sendRead(user), sendRead(0))).startsWith(1));
+    waitUntil(() -> assertThat(List.of(sendRead(user), sendRead(0))).startsWith(2));
+  }
+
+  @Test
   void limitsTheRequestsOfAZoneThatDoesNotAnswer() {
     int user = listUsers(1, 0, 90).findFirst().orElseThrow();
     List<Address> selected = new ArrayList<>();
@@ -201,7 +219,8 @@ class HaproxyZonesTest {
       unansweredZones.add(zone);
     } else {
       exchange.getResponseHeaders().add("Zone", Integer.toString(zone));
-      exchange.sendResponseHeaders(path.equals("/readyz") && zone == unreadyZone ? 503 : 200, -1);
+      int failingZone = path.equals("/readyz") ? unreadyZone : refusingZone;
+      exchange.sendResponseHeaders(zone == failingZone ? 503 : 200, -1);
     }
     if (!path.equals("/stall")) {
       exchange.close();
@@ -241,7 +260,7 @@ class HaproxyZonesTest {
 
   private int selectZone(int user) {
     Address gateway = policy.acquireGateway(createInvocation(user), null, new SplittableRandom(0));
-    policy.releaseGateway(gateway);
+    policy.releaseGateway(gateway, /* hasFailed= */ false);
     return gateway.port() - 1;
   }
 
