@@ -135,7 +135,9 @@ def record_samples(plan_directory: Path, host: str, output_file: Path) -> None:
             round_trips_ms.clear()
         sample = defaultdict(float)
         for key, reading in readings.items():
-            name = key.partition("#")[0]
+            name, _, thread_id = key.partition("#")
+            if thread_id:  # A thread that is renamed changes its group, and keeps its counters.
+                key = ("runnable#" if " runnable_" in name else "run#") + thread_id
             if not name.endswith(("_total", "_sum", "_count")):
                 sample[name] = reading
             elif times:

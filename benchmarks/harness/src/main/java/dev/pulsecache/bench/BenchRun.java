@@ -108,7 +108,7 @@ record BenchRun(
       servers.setDatabase(database);
       CpuLayout.setOwnAffinity(setup.cpus.getGeneratorCpus());
       try (var inspector = new ClusterInspector(servers::getConfig)) {
-        inspector.waitForPreferredLeaders(setup.progressLog);
+        inspector.waitForPreferredLeaders(System.nanoTime(), setup.progressLog);
         if (database == null) {
           new RowLoader(workload, servers.getConfig(), inspector).loadRows(setup.progressLog);
         }

@@ -12,9 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lowers the priority of the JIT compiler's threads. After a start or a fault, many processes
- * compile at once, and would otherwise leave their requests a third of a host's CPU time. The second
- * tier, which does most of that work, is lowered at once. The first tier follows after a minute,
- * because interpreted code is too slow to wait for it. See journal/cold-start.md.
+ * compile at once, and would otherwise leave their requests a third of a host's CPU time. The
+ * second tier, which does most of that work, is lowered at once. The first tier follows after a
+ * minute, because interpreted code is too slow to wait for it. See journal/cold-start.md.
  *
  * <p>A replica's first-tier compiler keeps its priority. Only a leader runs the application's
  * functions, so a new one interprets them while all its clients wait. See

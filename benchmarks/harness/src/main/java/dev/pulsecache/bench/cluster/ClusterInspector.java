@@ -75,14 +75,15 @@ public final class ClusterInspector implements AutoCloseable {
   /**
    * With zones, waits until each shard's first listed replica leads, because a leader hands over to
    * it only while the shard has no traffic. Logs each shard that still has another leader.
+   *
+   * @param startNs the {@link System#nanoTime} at which the cluster was ready
    */
-  public void waitForPreferredLeaders(Consumer<String> progressLog)
+  public void waitForPreferredLeaders(long startNs, Consumer<String> progressLog)
       throws IOException, InterruptedException {
     ClusterConfig config = configSource.get();
     if (config.zones().getCount() < 2) {
       return;
     }
-    long startNs = System.nanoTime();
     for (ShardConfig shard : config.store().shards()) {
       ReplicaConfig preferred = shard.replicas().getFirst();
       while (!Objects.equals(findLeader(shard.index()).zone(), preferred.zone())) {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Writes a workload's {@code stored_rows} through the instances of the tables' services. */
 public record RowLoader(Workload workload, ClusterConfig config, ClusterInspector inspector) {
-  private static final int ROWS_PER_REQUEST = 5000;
+  private static final int ROWS_PER_REQUEST = 10_000;
 
   /** A put of an initial value is idempotent, and no leader starts it after its deadline. */
   private static final int MAX_ATTEMPT_COUNT = 5;

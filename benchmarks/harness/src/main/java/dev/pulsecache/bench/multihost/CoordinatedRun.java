@@ -122,8 +122,9 @@ final class CoordinatedRun {
           throw new InvalidInputException(
               "a run starts from an empty store, but the cluster has rows; empty --data-dir on each store host");
         });
-    inspector.waitForPreferredLeaders(progressLog);
+    long readyNs = System.nanoTime();
     new RowLoader(workload, config, inspector).loadRows(progressLog);
+    inspector.waitForPreferredLeaders(readyNs, progressLog);
     roundTripMs = inspector.measureRoundTripMs();
   }
 

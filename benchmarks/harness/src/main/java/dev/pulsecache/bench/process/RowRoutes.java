@@ -20,7 +20,10 @@ import java.util.stream.Stream;
 /** The admin routes that load a workload's {@code stored_rows}, and that list and count rows. */
 public final class RowRoutes {
   private static final int ROWS_PER_PAGE = 2000;
-  private static final int MAX_PENDING_PUT_COUNT = 512;
+
+  /** The puts are joined in order, so this many are sent per round trip to the slowest shard. */
+  private static final int MAX_PENDING_PUT_COUNT = 2048;
+
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(20);
 
   /** The stored keys of one table, from {@code startIndex} to {@code endIndex - 1}. */

@@ -10,7 +10,13 @@ class ZoneRampTest {
   private final ZoneRamp ramp = new ZoneRamp();
 
   @ParameterizedTest
-  @CsvSource({"0, 1, 15, 0.5", "0, 1, 30, 1", "-0.1, 1, 10, 1", "0.01, 1, 60, 0", "0, 0.1, 60, 0.2"})
+  @CsvSource({
+    "0, 1, 15, 0.5",
+    "0, 1, 30, 1",
+    "-0.1, 1, 10, 1",
+    "0.01, 1, 60, 0",
+    "0, 0.1, 60, 0.2"
+  })
   void followsTheFailuresAndTheReadyGateways(
       double excessFailureShare, double readyShare, int durationS, double expectedUserShare) {
     ramp.recordReadiness(/* hasReadyGateway= */ false, 3 * RunClock.SECOND_NS);
