@@ -53,6 +53,8 @@ final class Connection implements LinkListener {
     SERVING,
     /** The peer is draining or ejected, and its entries move to other links. */
     MIGRATING,
+    /** The peer is healthy, but the entries move to the caller's zone. */
+    LEAVING_FALLBACK,
     /** The peer is no longer a member. The link closes when no write is outstanding. */
     REMOVED,
     REMOVED_WHILE_MIGRATING
@@ -78,6 +80,8 @@ final class Connection implements LinkListener {
   private long lastRequestNs;
   private long lastReadNs = Long.MIN_VALUE;
   private long lastResponseNs = Long.MIN_VALUE;
+
+  /** Whether {@link Caller#activeConnections} contains this connection. */
   private boolean isActive;
 
   /** When the link last proved timely, or got a request while it had none. */
@@ -85,12 +89,6 @@ final class Connection implements LinkListener {
 
   private final PingTracker ping = new PingTracker();
   private State state = State.SERVING;
-
-  /** Whether the entries migrate to the caller's zone, although the peer is healthy. */
-  private boolean isLeavingFallback;
-
-  /** Whether an overdue answer to the outstanding ping starts a search for the store's leader. */
-  private boolean isCheckingLeader;
 
   /** Until then, the link of a removed peer stays open to release its grants. */
   private long releaseDeadlineNs = Long.MIN_VALUE;
@@ -147,7 +145,7 @@ final class Connection implements LinkListener {
         && nowNs - lastRequestNs >= FALLBACK_TIMEOUT_NS
         && !protocolLink.isUnused()
         && peer.isReplaceable()) {
-      isLeavingFallback = true;
+      state = State.LEAVING_FALLBACK;
       beginMigration();
     }
   }
@@ -193,13 +191,13 @@ final class Connection implements LinkListener {
         && nowNs - lastProgressNs >= extendTimeout(LEADER_CHECK_INTERVAL_NS)
         && requestsById.isEmpty()
         && !ping.isStalled()) {
-      isCheckingLeader = true;
+      ping.beginLeaderCheck();
       sendPing();
     }
   }
 
   boolean isGoingAway() {
-    return state == State.MIGRATING || state == State.REMOVED_WHILE_MIGRATING;
+    return state != State.SERVING && state != State.REMOVED;
   }
 
   private boolean isPeerRemoved() {
@@ -383,13 +381,18 @@ final class Connection implements LinkListener {
   }
 
   private void beginMigration() {
-    state = isPeerRemoved() ? State.REMOVED_WHILE_MIGRATING : State.MIGRATING;
+    state =
+        switch (state) {
+          case SERVING -> State.MIGRATING;
+          case REMOVED -> State.REMOVED_WHILE_MIGRATING;
+          case MIGRATING, LEAVING_FALLBACK, REMOVED_WHILE_MIGRATING -> state;
+        };
     activate();
     protocolLink.migrateEntries();
   }
 
   private void closeIfDrained() {
-    if (isLeavingFallback && !protocolLink.acceptsEntries()) {
+    if (state == State.LEAVING_FALLBACK && !protocolLink.acceptsEntries()) {
       peer.releaseConnection(this);
     } else if (isGoingAway() && !protocolLink.acceptsEntries()) {
       peer.detachConnection(this);
@@ -434,7 +437,6 @@ final class Connection implements LinkListener {
     peer.recordResponse(this);
     lastProgressNs = nowNs;
     lastResponseNs = nowNs;
-    isCheckingLeader = false;
     if (!unsentWrites.isEmpty()) {
       sendUnsentWrites(nowNs);
     }
@@ -507,8 +509,7 @@ final class Connection implements LinkListener {
     if (isStalled && !unsentWrites.isEmpty()) {
       redirectUnsentWrites(write -> write.hasAlternative(peer), "the link is not established");
     }
-    if (isCheckingLeader && ping.isStalled()) {
-      isCheckingLeader = false;
+    if (ping.pollFailedLeaderCheck()) {
       protocolLink.searchLeader();
     }
     long pingAgeNs = ping.getAgeNs(nowNs);

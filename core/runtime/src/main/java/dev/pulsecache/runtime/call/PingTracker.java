@@ -16,7 +16,14 @@ final class PingTracker {
     STALLED_IDLE
   }
 
+  private enum Purpose {
+    LINK_CHECK,
+    /** An overdue pong also starts a search for the store's leader. */
+    LEADER_CHECK
+  }
+
   private State state = State.IDLE;
+  private Purpose purpose = Purpose.LINK_CHECK;
   private long sentNs;
   private long lastRoundTripNs;
 
@@ -47,9 +54,24 @@ final class PingTracker {
     sentNs = nowNs;
   }
 
+  /** Makes the outstanding ping, or else the next one, a check of the store's leader. */
+  void beginLeaderCheck() {
+    purpose = Purpose.LEADER_CHECK;
+  }
+
+  /** Returns true once if the pong of a leader check is overdue. */
+  boolean pollFailedLeaderCheck() {
+    if (purpose != Purpose.LEADER_CHECK || !isStalled()) {
+      return false;
+    }
+    purpose = Purpose.LINK_CHECK;
+    return true;
+  }
+
   /** Returns the round trip. */
   long recordPong(long nowNs, long stallTimeoutNs) {
     lastRoundTripNs = nowNs - sentNs;
+    purpose = Purpose.LINK_CHECK;
     state = isStalled() && lastRoundTripNs >= stallTimeoutNs ? State.STALLED_IDLE : State.IDLE;
     return lastRoundTripNs;
   }
