@@ -24,11 +24,15 @@ final class CollectorOptions {
   /**
    * An object that survives a young collection is usually cached, so it is copied only once. A
    * young generation that shrinks under overload would promote every request in flight.
+   *
+   * <p>Most dirty cards point to a new result, so the pause scans them even after concurrent
+   * refinement has. That starts only when the cards would take the whole pause goal.
    */
   private static final List<String> G1_OPTIONS =
       List.of(
           G1,
           "-XX:MaxGCPauseMillis=10",
+          "-XX:G1RSetUpdatingPauseTimePercent=100",
           "-XX:G1NewSizePercent=15",
           "-XX:MaxNewSize=48m",
           "-XX:MaxTenuringThreshold=0");
