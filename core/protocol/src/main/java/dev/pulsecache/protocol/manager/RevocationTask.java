@@ -36,6 +36,11 @@ final class RevocationTask implements WorkQueue.Task {
   }
 
   @Override
+  public boolean isUrgent() {
+    return mode == Mode.INVALIDATE;
+  }
+
+  @Override
   public int run(int stepLimit) {
     int stepCount = 0;
     while (stepCount < stepLimit && nextIndex < grantIds.length) {

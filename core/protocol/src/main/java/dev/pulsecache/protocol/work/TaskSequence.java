@@ -28,6 +28,11 @@ public final class TaskSequence {
     }
 
     @Override
+    public boolean isUrgent() {
+      return task.isUrgent();
+    }
+
+    @Override
     public int run(int stepLimit) {
       int stepCount = task.run(stepLimit);
       isFinished = stepCount < stepLimit;

@@ -6,21 +6,30 @@ import java.util.function.IntConsumer;
 /**
  * Work that is done in slices. Tasks take turns, so a large fan-out does not delay a small one, and
  * the next level starts on the first slice while this one continues.
+ *
+ * <p>Urgent tasks take turns only with each other, and have their own steps in every slice. Any task
+ * may be overtaken between two steps, so a required order needs a {@link TaskSequence}.
  */
 public final class WorkQueue {
   public interface Task {
     /** Returns the steps taken. A task that takes fewer than {@code stepLimit} is finished. */
     int run(int stepLimit);
+
+    /** Returns whether a write waits for the task. */
+    default boolean isUrgent() {
+      return false;
+    }
   }
 
-  private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Task> urgentTasks = new ArrayDeque<>();
+  private final ArrayDeque<Task> otherTasks = new ArrayDeque<>();
 
   public boolean isEmpty() {
-    return tasks.isEmpty();
+    return urgentTasks.isEmpty() && otherTasks.isEmpty();
   }
 
   public void add(Task task) {
-    tasks.add(task);
+    (task.isUrgent() ? urgentTasks : otherTasks).add(task);
   }
 
   /**
@@ -61,6 +70,11 @@ public final class WorkQueue {
   }
 
   public void runSlice(int stepLimit) {
+    runTasks(urgentTasks, stepLimit);
+    runTasks(otherTasks, stepLimit);
+  }
+
+  private static void runTasks(ArrayDeque<Task> tasks, int stepLimit) {
     int remainingSteps = stepLimit;
     while (remainingSteps > 0 && !tasks.isEmpty()) {
       remainingSteps -= tasks.element().run(remainingSteps);
