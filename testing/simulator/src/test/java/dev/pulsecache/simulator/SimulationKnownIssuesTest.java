@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeds that miss a time limit of the recovery. None has a stale read. */
+/** Seeds that violate the survival check. None has a stale read. */
 class SimulationKnownIssuesTest {
-  private static final long LATE_SURVIVAL_SEED = 2016;
+  private static final long LOST_RESULT_SEED = 1397;
 
   @Test
   @ExpectedToFail(
-      value = "After a reset of many links, results return one level at a time",
+      value = "A long series of short partitions can cost an unchanged result",
       withExceptions = AssertionError.class)
-  void resultsHitSoonAfterAPartitionWithReset() {
-    assertNoViolation(LATE_SURVIVAL_SEED, "after PARTITION_WITH_RESET");
+  void resultsSurviveAnIntermittentPartition() {
+    assertNoViolation(LOST_RESULT_SEED, "after INTERMITTENT_PARTITION");
   }
 
   private static void assertNoViolation(long seed, String message) {

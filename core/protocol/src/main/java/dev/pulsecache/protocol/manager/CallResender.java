@@ -23,7 +23,10 @@ final class CallResender {
   private static final int[] MIN_DEPENDENT_COUNTS = {64, 8, 2, 0};
 
   private static final int MAX_SCAN_STEPS = 2048;
-  private static final int MAX_RETRY_DOUBLINGS = 6;
+
+  /** After a reset of many links, each level of the call graph adds one retry delay: 320 ms. */
+  private static final int MAX_RETRY_DOUBLINGS = 4;
+
   private static final long INITIAL_RETRY_DELAY_NS = 20_000_000;
 
   /**

@@ -7,8 +7,8 @@ import java.util.function.IntConsumer;
  * Work that is done in slices. Tasks take turns, so a large fan-out does not delay a small one, and
  * the next level starts on the first slice while this one continues.
  *
- * <p>Urgent tasks take turns only with each other, and have their own steps in every slice. Any task
- * may be overtaken between two steps, so a required order needs a {@link TaskSequence}.
+ * <p>Urgent tasks take turns only with each other, and have their own steps in every slice. Any
+ * task may be overtaken between two steps, so a required order needs a {@link TaskSequence}.
  */
 public final class WorkQueue {
   public interface Task {
