@@ -2,6 +2,7 @@ package dev.pulsecache.runtime;
 
 import static dev.pulsecache.runtime.TestCluster.waitUntil;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.handler.Admission;
+import dev.pulsecache.transport.IoLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +103,40 @@ class OverloadTest {
     isLeafSlow.set(false);
 
     assertThat(TestCluster.decodeResponse(FRONT, response)).isEqualTo(keys.size());
+  }
+
+  @Test
+  void nestedReadOfWriteIsNeitherShedNorQueuedBehindBacklogOfReads() {
+    List<Integer> keys = IntStream.range(0, 4096).boxed().toList();
+    int joinedKey = keys.getLast();
+    var startedCount = new AtomicInteger();
+    var isReleased = new AtomicBoolean();
+    cluster.addRead(FRONT, (context, _) -> context.callAll(LEAF, keys).size());
+    cluster.addWrite(FRONT_WRITE, (context, key) -> context.call(LEAF, key));
+    cluster.addRead(
+        LEAF,
+        (_, key) -> {
+          startedCount.incrementAndGet();
+          long endNs = System.nanoTime() + 90_000_000;
+          while (!isReleased.get() && System.nanoTime() < endNs) {
+            Thread.onSpinWait();
+          }
+          return key;
+        });
+    cluster.start("front-0", "leaf-0");
+    CompletableFuture<Outcome> bulkResponse = cluster.invoke(FRONT, 0);
+    Admission admission = cluster.getNode("leaf-0").dispatcher.getAdmission();
+    IoLoop loop = cluster.getLoop("leaf-0");
+    try {
+      waitUntil(() -> loop.submit(admission::getStandingDelayNs).get() > 1_000_000_000);
+
+      assertThat(cluster.call(FRONT_WRITE, joinedKey)).isEqualTo(joinedKey);
+
+      assertThat(startedCount).hasValueLessThan(keys.size() - 1000);
+    } finally {
+      isReleased.set(true);
+    }
+    assertThat(TestCluster.decodeResponse(FRONT, bulkResponse)).isEqualTo(keys.size());
   }
 
   @Test
