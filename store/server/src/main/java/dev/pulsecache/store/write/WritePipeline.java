@@ -53,11 +53,6 @@ public final class WritePipeline {
   /** After a small entry, waiting would collect few writes, so the interval is shorter. */
   private static final long ENTRY_INTERVAL_PER_WRITE_NS = 500_000;
 
-  /** Limits the interval that follows from the commit time, which a stall would stretch. */
-  private static final long MAX_COMMIT_SAMPLE_NS = 20_000_000;
-
-  private static final int COMMIT_SMOOTHING_DIVISOR = 8;
-
   /** With the interval, it covers a round trip between zones; see journal/pipelined-commits.md. */
   private static final int MAX_OUTSTANDING_ENTRY_COUNT = 3;
 
@@ -83,7 +78,6 @@ public final class WritePipeline {
   private boolean isTimerScheduled;
   private boolean isPaused;
   private long nextEntryNs;
-  private long meanCommitNs;
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
@@ -298,27 +292,15 @@ public final class WritePipeline {
         entryBytes += command.getMaxEncodedBytes();
       }
     }
-    nextEntryNs = proposedNs + getEntryIntervalNs(writeCount);
+    nextEntryNs =
+        proposedNs + Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS);
     outstandingEntryCount++;
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
   }
 
-  /**
-   * Each entry costs two packets per follower. Entries that are half a commit time apart are fewer
-   * than the outstanding limit allows, and do not leave in bursts; see journal/packets.md.
-   */
-  private long getEntryIntervalNs(int writeCount) {
-    long intervalNs = Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS);
-    boolean wasEntryFull = !readyBatches.isEmpty();
-    return wasEntryFull ? intervalNs : Math.max(intervalNs, meanCommitNs / 2);
-  }
-
   private void finishBatches(List<WriteBatch> batches, long proposedNs) {
     outstandingEntryCount--;
-    long commitNs = context.clock().getMonotonicNs() - proposedNs;
-    context.metrics().recordCommit(commitNs);
-    meanCommitNs +=
-        (Math.min(commitNs, MAX_COMMIT_SAMPLE_NS) - meanCommitNs) / COMMIT_SMOOTHING_DIVISOR;
+    context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
       requireNonNull(batch.reservation).release();
       batch.changedRows.forEach(appliedRowListener);
