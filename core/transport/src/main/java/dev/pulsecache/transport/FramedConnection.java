@@ -8,7 +8,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.DomainSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -41,6 +40,7 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
   private final int maxQueuedBytes;
   private final Runnable flushTask = this::flushOutput;
   private @Nullable Channel channel;
+  private @Nullable AckDelay ackDelay;
 
   /** Encoded frames not yet passed to the channel. */
   private @Nullable ByteBuf output;
@@ -97,10 +97,15 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
 
   public final void attachChannel(Channel newChannel) {
     channel = newChannel;
+    ackDelay = new AckDelay(newChannel);
     newChannel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes, maxQueuedBytes));
     newChannel.pipeline().addLast(this);
+  }
+
+  final AckDelay getAckDelay() {
+    return requireNonNull(ackDelay);
   }
 
   public final String getPeerId() {
@@ -230,19 +235,8 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
     if (frames != null && established) {
       output = null;
       onSocketWrite(frames.readableBytes());
-      delayAcknowledgements();
+      getAckDelay().prepareWrite();
       requireNonNull(channel).writeAndFlush(frames, channel.voidPromise());
-    }
-  }
-
-  /**
-   * Lets the TCP acknowledgement of the answer wait for the next frame. Linux leaves that mode
-   * after 40 ms without one, and then sends a packet for every answer. See
-   * journal/write-batching.md.
-   */
-  private void delayAcknowledgements() {
-    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-      socket.config().setTcpQuickAck(false);
     }
   }
 

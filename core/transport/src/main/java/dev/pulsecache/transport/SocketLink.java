@@ -6,6 +6,7 @@ import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -252,6 +253,12 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     if (frame != null) {
       requireNonNull(listener).onFrame(linkTimestamps.subtractDelay(frame));
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    transport.getAckSweeper().recordRead(getAckDelay());
+    super.channelReadComplete(context);
   }
 
   @Override

@@ -29,6 +29,7 @@ final class SocketTransport implements Transport {
 
   private final StoreIdCheck storeIdCheck = new StoreIdCheck();
   private final IdentityLookup identityLookup;
+  private final AckDelay.Sweeper ackSweeper;
   private ReplicaAddresses shardPeers = new ReplicaAddresses(Map.of());
   private Handshake handshake;
   private Consumer<ClusterVersion> versionListener = _ -> {};
@@ -41,6 +42,7 @@ final class SocketTransport implements Transport {
     this.handshake = handshake;
     this.settings = settings;
     this.identityLookup = new IdentityLookup(loop, channelFactory);
+    this.ackSweeper = new AckDelay.Sweeper(loop);
   }
 
   @Override
@@ -174,6 +176,10 @@ final class SocketTransport implements Transport {
         .withTimestamp(nowNs)
         .withShardPeers(shardPeers.formatAddresses(NetUtil::toAddressString))
         .withDeployment(channelFactory.getDeployment().findListedIdentity());
+  }
+
+  AckDelay.Sweeper getAckSweeper() {
+    return ackSweeper;
   }
 
   IdentityLookup getIdentityLookup() {

@@ -8,16 +8,20 @@ import org.jspecify.annotations.Nullable;
  * acknowledgements that Linux would add. The latter are only counted, and use no queue.
  *
  * <p>After a write, the kernel delays an acknowledgement until the next write, the second segment
- * or a timeout. After a timeout it acknowledges every segment at once. Confined to the event loop.
+ * or a timeout. After a timeout it acknowledges every segment at once, until that mode is restored. Confined to the event loop.
  */
 final class PacketCounter {
   /** Linux's TCP_ATO_MIN. */
   private static final long ACK_TIMEOUT_NS = 40_000_000;
 
+  /** The typical time from a read until {@link dev.pulsecache.transport.AckDelay} acts. */
+  private static final long MODE_RESTORATION_NS = 60_000_000;
+
   private final InMemoryProcess process;
   private final InMemoryProcess peer;
   private @Nullable String unacknowledgedContent;
   private long ackDeadlineNs;
+  private long lastReadNs;
   private boolean delaysAcks;
 
   PacketCounter(InMemoryProcess process, InMemoryProcess peer) {
@@ -34,6 +38,7 @@ final class PacketCounter {
 
   void recordRead(String content) {
     applyAckTimeout();
+    lastReadNs = process.getTimeNs();
     if (delaysAcks && unacknowledgedContent == null) {
       unacknowledgedContent = content;
       ackDeadlineNs = process.getTimeNs() + ACK_TIMEOUT_NS;
@@ -49,6 +54,7 @@ final class PacketCounter {
       unacknowledgedContent = null;
       delaysAcks = false;
     }
+    delaysAcks |= process.getTimeNs() > lastReadNs + MODE_RESTORATION_NS;
   }
 
   private void reportPacket(PacketType type, String content) {

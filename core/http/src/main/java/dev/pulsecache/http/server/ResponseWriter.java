@@ -2,6 +2,7 @@ package dev.pulsecache.http.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.pulsecache.transport.AckDelay;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,6 +24,7 @@ final class ResponseWriter {
   private static final int CRLF = 0x0D0A;
 
   private final Channel channel;
+  private final AckDelay ackDelay;
   private final BlockedConnections blockedConnections;
   private final Runnable writabilityListener;
   private @Nullable ByteBuf output;
@@ -36,6 +38,7 @@ final class ResponseWriter {
   ResponseWriter(
       Channel channel, BlockedConnections blockedConnections, Runnable writabilityListener) {
     this.channel = channel;
+    this.ackDelay = new AckDelay(channel);
     this.blockedConnections = blockedConnections;
     this.writabilityListener = writabilityListener;
   }
@@ -100,6 +103,7 @@ final class ResponseWriter {
     }
     output = null;
     int bufferBytes = buffer.capacity();
+    ackDelay.prepareWrite();
     ChannelFuture write = channel.writeAndFlush(buffer);
     if (!write.isSuccess()) {
       isWritable = false;
