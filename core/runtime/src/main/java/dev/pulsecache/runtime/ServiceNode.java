@@ -69,8 +69,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
       ServiceLoader.load(NodeStoreFactory.class, ServiceNode.class.getClassLoader()).findFirst();
 
   /**
-   * A random load balancer over this many instances seldom sends a request to the same one twice.
-   * That of a cluster with zones is expected to have affinity.
+   * Among this many instances, each sees few repeats of most requests, even with affinity, and has
+   * hundreds of links whose leases those would not repay. See journal/packets.md.
    */
   private static final int MIN_SELECTIVE_ENTRY_INSTANCE_COUNT = 128;
 
@@ -169,7 +169,6 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     ServiceConfig service = config.services().get(instance.service());
     if (service != null
         && service.entry()
-        && instance.zone() == null
         && service.instances().size() >= MIN_SELECTIVE_ENTRY_INSTANCE_COUNT) {
       node.caller.expectRareReuse();
     }

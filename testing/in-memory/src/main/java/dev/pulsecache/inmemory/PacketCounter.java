@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledgements that Linux would add. The latter are only counted, and use no queue.
  *
  * <p>After a write, the kernel delays an acknowledgement until the next write, the second segment
- * or a timeout. After a timeout it acknowledges every segment at once, until that mode is restored. Confined to the event loop.
+ * or a timeout. After a timeout it acknowledges every segment at once, until that mode is restored.
+ * Confined to the event loop.
  */
 final class PacketCounter {
   /** Linux's TCP_ATO_MIN. */

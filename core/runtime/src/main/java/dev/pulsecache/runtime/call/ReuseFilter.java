@@ -122,12 +122,12 @@ public final class ReuseFilter implements ReuseObserver {
 
   /** Takes the outcome of a miss that was passed to {@link #admitMiss}. */
   public void observeOutcome(Outcome outcome) {
-    boolean isUnshareable =
-        outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable();
-    consecutiveUnshareableCount =
-        isUnshareable
-            ? Math.min(consecutiveUnshareableCount + 1, MAX_CONSECUTIVE_UNSHAREABLE_COUNT)
-            : 0;
+    if (outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable()) {
+      consecutiveUnshareableCount =
+          Math.min(consecutiveUnshareableCount + 1, MAX_CONSECUTIVE_UNSHAREABLE_COUNT);
+    } else if (outcome.status().isCacheable()) {
+      consecutiveUnshareableCount = 0; // A failure says nothing about determinism.
+    }
     if (history == null && outcome instanceof CachedResponse saved) {
       saved.observeReuse(this);
     } else if (outcome instanceof Outcome.Unsaved unsaved

@@ -135,6 +135,9 @@ class ReuseFilterTest {
     }
     assertThat(admitKey(1)).isFalse();
 
+    filter.observeOutcome(new Outcome.Unsaved(Status.OVERLOADED, new byte[0], UnsavedReason.ERROR));
+    assertThat(admitKey(1)).isFalse();
+
     filter.observeOutcome(new Outcome.Unsaved(Status.OK, new byte[0], UnsavedReason.NOT_REQUESTED));
     assertThat(admitKey(1)).isTrue();
   }
