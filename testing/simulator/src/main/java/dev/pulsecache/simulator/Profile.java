@@ -99,6 +99,11 @@ record Profile(
         HEALTHY.randomRoutingShare);
   }
 
+  /** Returns whether holders assume so many shards that the outage of one is narrow (R23). */
+  boolean hasNarrowOutages() {
+    return maxHandlerDelayNs % 2 == 0;
+  }
+
   /**
    * Returns whether late shards lapse as if the caches were large (R9). It follows from another
    * setting, because a further random number would change every regression seed.

@@ -53,6 +53,8 @@ final class ServiceInstance implements Server {
     manager.setGuardThreshold(cluster.profile.guardThreshold());
     if (cluster.profile.prefersLapses()) {
       manager.setMinLapseEntryCount(1);
+    } else if (cluster.profile.hasNarrowOutages()) {
+      manager.setShardCount(32);
     }
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(

@@ -51,7 +51,7 @@ public final class CacheManager extends Manager {
   final List<Migration> migrations = new ArrayList<>();
   final List<GuardRelease> guardReleases = new ArrayList<>();
   final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
-  int minLapseEntryCount = ShardOutages.DEFAULT_MIN_ENTRY_COUNT;
+  final ShardOutages shardOutages;
   boolean isDraining;
   boolean isIdle;
 
@@ -76,6 +76,7 @@ public final class CacheManager extends Manager {
     super(clock, settings, limits);
     this.incarnationId = incarnationId;
     this.holder = new Holder(this);
+    this.shardOutages = new ShardOutages(holder.links.values());
     this.earlyCutoff = new EarlyCutoff(this, holder);
     leaseLimits.addHeight(0);
     updateLeaseLimits(clock.getMonotonicNs());
@@ -125,7 +126,12 @@ public final class CacheManager extends Manager {
    * Sets the number of entries from which late shards are not suspended (R9). Simulations lower it.
    */
   public void setMinLapseEntryCount(int entryCount) {
-    minLapseEntryCount = entryCount;
+    shardOutages.minLapseEntryCount = entryCount;
+  }
+
+  /** Sets the store's number of shards, which tells a wide outage from a narrow one (R23). */
+  public void setShardCount(int shardCount) {
+    shardOutages.shardCount = shardCount;
   }
 
   /** Sets the number of dependents from which an entry gets a guard (R15). Simulations lower it. */
@@ -457,6 +463,7 @@ public final class CacheManager extends Manager {
     for (HolderLink link : holder.links.values()) {
       link.tick(nowNs);
     }
+    shardOutages.classifyLinks(nowNs);
   }
 
   /** R5: the lease limit of a height is the earliest deadline of any lower height. */
@@ -466,7 +473,9 @@ public final class CacheManager extends Manager {
     Arrays.fill(minRounds, Long.MAX_VALUE);
     shardOutageDistance = Frame.ShardOutage.NONE;
     for (HolderLink link : holder.links.values()) {
-      shardOutageDistance = Math.min(shardOutageDistance, link.getShardOutageDistance(nowNs));
+      if (!link.isNarrowlyAffected()) {
+        shardOutageDistance = Math.min(shardOutageDistance, link.getShardOutageDistance(nowNs));
+      }
       Deadlines deadlines = link.lease.deadlines;
       if (link.lease.boundsLeaseLimits()) {
         for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {

@@ -490,7 +490,8 @@ public final class HolderLink extends ProtocolLink {
     long endNs = lease.getStateStartNs() + ShardOutages.MAX_LAPSE_NS;
     if (group.leaderRead != null
         && lapseEndNs != endNs
-        && ShardOutages.prefersLapse(holder.links.values(), cache.minLapseEntryCount)) {
+        && !isNarrowlyAffected()
+        && cache.shardOutages.prefersLapse()) {
       lapseEndNs = endNs;
     }
     return nowNs < lapseEndNs;
@@ -511,10 +512,20 @@ public final class HolderLink extends ProtocolLink {
           ? grantorOutageDistance + 1
           : Frame.ShardOutage.NONE;
     }
-    boolean isAwaited = lease.isOverdue() || hasSuspendedEntries || resumptionTaskCount > 0;
-    return isAwaited && lease.isOutageRecent(nowNs) && !entriesByGrantId.isEmpty()
-        ? 1
-        : Frame.ShardOutage.NONE;
+    return isShardAwaited(nowNs) ? 1 : Frame.ShardOutage.NONE;
+  }
+
+  /** R23: returns whether this is a store link whose entries will probably be servable soon. */
+  boolean isShardAwaited(long nowNs) {
+    return group.leaderRead != null
+        && (lease.isOverdue() || hasSuspendedEntries || resumptionTaskCount > 0)
+        && lease.isOutageRecent(nowNs)
+        && !entriesByGrantId.isEmpty();
+  }
+
+  /** Returns whether this is a store link whose outage must delay only the calls for its keys. */
+  public boolean isNarrowlyAffected() {
+    return group.leaderRead != null && !cache.shardOutages.isWide(this);
   }
 
   /** R18: retires a closed link when possible. Returns whether it has also left its group. */

@@ -83,6 +83,41 @@ class FailoverLapseTest {
   }
 
   @Test
+  void outageOfOneAmongManyShardsDelaysOnlyTheCallsForItsKeys() {
+    chain.service.setShardCount(17);
+
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs += 20) {
+      chain.advanceMs(20);
+      assertThat(chain.gateway.findResult(UNRELATED)).isNotNull();
+      assertThat(chain.gateway.hasShardOutage()).isFalse();
+    }
+
+    assertThat(chain.gateway.findResult(VIEW)).isNull();
+    assertThat(chain.gateway.awaitRenewal(VIEW, renewals::add)).isFalse();
+    assertThat(chain.service.awaitEntry(createKey("price"), renewals::add)).isTrue();
+  }
+
+  @Test
+  void outageStaysWideUntilItsLastShardHasRecovered() {
+    chain.service.setShardCount(32);
+    ScriptedLink second = connectToLeader(new CallKey("shard-1.get", new byte[0]), 1);
+    second.installEntry("rating", 1, 0, "5");
+    ScriptedLink healthy = connectToLeader(new CallKey("shard-2.get", new byte[0]), 1);
+
+    for (int elapsedMs = 0; elapsedMs < 2400; elapsedMs += 200) {
+      healthy.receiveLeaseOfDuration(1100, 1100);
+      if (elapsedMs >= 1400) {
+        second.receiveLeaseOfDuration(1100, 1100);
+      }
+      chain.advanceMs(200);
+    }
+
+    assertThat(second.link.isLate()).isFalse();
+    assertThat(chain.gateway.hasShardOutage()).isTrue();
+    assertThat(chain.gateway.getStats().suspendedResultCount()).isZero();
+  }
+
+  @Test
   void lateRenewalOfAServiceDuringTheLapseSuspendsNothing() {
     chain.advanceMs(1500);
     chain.gatewayToService.toHolder.isPaused = true;

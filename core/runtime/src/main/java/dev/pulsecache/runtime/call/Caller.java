@@ -137,6 +137,11 @@ public final class Caller {
     return random;
   }
 
+  /** See {@link CacheManager#setShardCount}. */
+  public void setShardCount(int shardCount) {
+    manager.setShardCount(shardCount);
+  }
+
   public long getLeaseDurationNs() {
     return manager.getSettings().leaseDurationNs();
   }
@@ -312,8 +317,10 @@ public final class Caller {
       CachedResponse cached = manager.findEntry(execution.getKey());
       if (cached == null
           && manager.awaitEntry(execution.getKey(), entry -> continueExecution(execution, entry))) {
-        for (Call<?> call : execution.getReads()) {
-          call.scope.policy.congestionListener().accept(CongestionSource.STALL);
+        if (manager.hasShardOutage()) {
+          for (Call<?> call : execution.getReads()) {
+            call.scope.policy.congestionListener().accept(CongestionSource.STALL);
+          }
         }
       } else {
         continueExecution(execution, cached);

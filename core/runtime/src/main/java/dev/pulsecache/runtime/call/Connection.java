@@ -488,8 +488,11 @@ final class Connection implements LinkListener {
     return requestsById.values().stream().map(SentRequest::exchange).toList();
   }
 
+  /** A request that waits for one of many shards must not hold the slot of one that need not. */
   private void reportCongestion(Exchange exchange) {
-    exchange.reportCongestion(CongestionSource.STALL);
+    if (!protocolLink.isNarrowlyAffected()) {
+      exchange.reportCongestion(CongestionSource.STALL);
+    }
   }
 
   void tick(long nowNs) {

@@ -121,6 +121,7 @@ public final class StoreClient implements NodeStore {
       }
     }
     listedShardCount = config.shards().size();
+    caller.setShardCount(listedShardCount);
   }
 
   public List<ShardClient> listShardClients() {
