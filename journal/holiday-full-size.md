@@ -13,7 +13,7 @@ No smaller cluster has these tails. The plan is one run of 265 s on 450 servers,
 
 ## First run: a collapse with idle cores
 
-The code of `99afa1ce`, with `pullwick-holiday-sizing.yaml` and `zones/holiday-zone-pause.yaml`, 100 shards of five replicas, 3,000 processes, one run, 604 core-hours. The machines were shared virtual machines with an
+The code of `99afa1ce`, with `pullwick-holiday-sizing.yaml` and `zones/holiday-zone-pause.yaml` as of `9a467daa`, 100 shards of five replicas, 3,000 processes, one run, 604 core-hours. The machines were shared virtual machines with an
 idle round trip of 2.3 ms, whose packets pass through a tunnel in user space. **No rate met the limits, and none of the 14 objectives was met.** All 22,077,083 replies were checked, with no violation, and all 80 million rows were present at the end.
 
 ### Where the time went
@@ -54,3 +54,8 @@ round trips of 2.3 ms, and a cold search page eleven.
 
 **Wrong guess.** I had expected the tenth's result at ten times the size: the peak served, and a fifth refused during the pause. A tenth has 250 holders of that row and ten leaders, and the simulation had neither the row nor hosts with such tails. My first reading of the
 samples blamed the short lease alone; the number of holders showed up only when I asked why the hosts with the most packets kept changing among the same five.
+
+## The question for the next runs
+
+The remaining budget of 396 core-hours does not allow the full size again. Both the simulation and one machine missed this collapse, so they cannot show whether the changes that answer it work. A fifth of the size first tries them on real hosts while there is time for
+repairs. Half of the size then asks the same three questions as above, with 50 leaders and 1,250 instances. The overlay now pauses one zone at 60% of the peak and another at the peak, so that a failure at the peak does not hide what works below it.

@@ -84,7 +84,7 @@ def read_metrics(process_id: str, admin_address: str) -> dict[str, float]:
         if name in MAXIMUM_METRICS:
             values[f"{process_id} {name}"] = max(values[f"{process_id} {name}"], float(value))
         elif not SKIPPED_METRICS.search(name) and 'le="' not in labels:
-            status = re.search(r'status="(\w+)"', labels)
+            status = re.search(r'(?:status|reason)="(\w+)"', labels)
             values[f"{process_id} {status[1] + '_' if status else ''}{name}"] += float(value)
     return values
 

@@ -1,20 +1,21 @@
 # Overlay: pulse bench pullwick-peak.yaml pullwick-holiday.yaml zones/holiday-zone-pause.yaml --zones 3
 name: holiday-zone-pause
 description: >
-  The shortest run of the holiday peak that includes a zone's loss: 40 s at 60% of the peak, 35 s at the peak, and then a pause of every
-  process of a zone for 22 s. At full size it sends under 100 million requests, which a checker with 32 GiB can hold.
-duration_s: 265
-warmup_s: 130
+  A short run of the holiday peak with two losses of a zone. Every process of a zone is paused for 22 s at 60% of the peak, and later
+  those of another zone at the peak.
+duration_s: 330
+warmup_s: 159
 
 faults:
-  - {at_s: 220, duration_s: 22, action: pause, target: {type: zone, index: 1}}
+  - {at_s: 180, duration_s: 22, action: pause, target: {type: zone, index: 1}}
+  - {at_s: 305, duration_s: 22, action: pause, target: {type: zone, index: 2}}
 
 # Those of pullwick-holiday.yaml, with other ramps.
 streams:
   - name: storefront
     arrival: poisson
     scaled: true
-    rate: [[0, 2000], [20, 10000], [110, 360000], [150, 360000], [185, 600000], [3600, 600000]]
+    rate: [[0, 2000], [20, 10000], [110, 360000], [240, 360000], [270, 600000], [3600, 600000]]
     mix:
       - {share: 0.23, call: gateway.get_product, variables: {user: shopper, product: popular_product}, args: [user, product]}
       - {share: 0.18, call: gateway.get_cart, variables: {user: shopper}, args: [user]}
@@ -50,15 +51,17 @@ streams:
   - name: feed
     arrival: poisson
     scaled: true
-    rate: [[0, 3], [20, 15], [110, 540], [150, 540], [185, 900], [3600, 900]]
+    rate: [[0, 3], [20, 15], [110, 540], [240, 540], [270, 900], [3600, 900]]
     mix:
       - {share: 0.5, call: gateway.import_levels, variables: {store: any_store, first: any_product}, args: [store, first, uid]}
       - {share: 0.5, call: gateway.import_prices, variables: {store: any_store, first: any_product}, args: [store, first, uid]}
 
 objectives:
-  - {stream: storefront, window_s: [130, 150], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
-  - {stream: storefront, window_s: [199, 219], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
-  - {stream: feed, window_s: [199, 219], max_error_share: 0.001}
-  - {stream: storefront, window_s: [220, 240], max_lost_checkout_seconds: 2}
-  - {stream: storefront, window_s: [230, 242], max_error_share: 0.001, read_p99_ms: 100}
-  - {stream: storefront, window_s: [242, 265], max_error_share: 0.001, read_p99_ms: 100}
+  - {stream: storefront, window_s: [159, 179], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
+  - {stream: storefront, window_s: [180, 200], max_lost_checkout_seconds: 2}
+  - {stream: storefront, window_s: [190, 202], max_error_share: 0.001, read_p99_ms: 100}
+  - {stream: storefront, window_s: [202, 240], max_error_share: 0.001, read_p99_ms: 100}
+  - {stream: storefront, window_s: [284, 304], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
+  - {stream: feed, window_s: [284, 304], max_error_share: 0.001}
+  - {stream: storefront, window_s: [305, 325], max_lost_checkout_seconds: 2}
+  - {stream: storefront, window_s: [315, 327], max_error_share: 0.001, read_p99_ms: 100}
