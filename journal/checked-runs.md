@@ -89,7 +89,6 @@ confirms that, and it is not fixed. The benchmark kills its processes, so a flig
 - That run's processes rejected the start-up cache, and the agent was suspected. The cause was `-XX:-UseTypeSpeculation`, which changes
   `TypeProfileLevel`: the cache loaded with the agent and without that option. The training run now has the option.
 
-## Open
+## CPU time
 
-The CPU cost has not been measured. A run that creates objects with mutable fields pays a thread-local lookup and an identity-map operation
-for each allocation and each read of such a field.
+[The CPU time of a miss](miss-cpu.md#determinism-checks) measures the checks, and removes a third of their cost.
