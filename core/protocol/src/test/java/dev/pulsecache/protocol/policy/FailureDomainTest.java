@@ -2,6 +2,7 @@ package dev.pulsecache.protocol.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.policy.FailureDomain.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class FailureDomainTest {
   private static final long SLOW_TRANSIT_NS = 200_000_000;
+  private static final long PAUSE_NS = 5_000_000_000L;
 
   private final List<Integer> probedIndexes = new ArrayList<>();
   private List<FailureDomain> domains;
@@ -31,6 +33,36 @@ class FailureDomainTest {
     assertThat(recordTransits(3000, Set.of(0))).isEmpty();
     assertThat(recordTransits(2000, Set.of(0))).containsExactly(0);
     assertThat(recordTransits(1000, Set.of())).isEmpty();
+  }
+
+  @Test
+  void slownessCountsFromTheEndOfAPause() {
+    createDomains(Kind.HOLDER, 3);
+    nowNs = PAUSE_NS;
+    domains.getFirst().recordRoundTrip("paused", PAUSE_NS, nowNs);
+
+    assertThat(recordTransits(1400, Set.of(0))).isEmpty();
+    assertThat(recordTransits(200, Set.of(0))).containsExactly(0);
+  }
+
+  @Test
+  void answersThatOnePauseDelayedCountOnce() {
+    createDomains(Kind.HOLDER, 3);
+    for (int index = 0; index < 10; index++) {
+      domains.getFirst().recordRoundTrip("paused", PAUSE_NS, PAUSE_NS + index);
+    }
+
+    assertThat(domains.getFirst().getSlowObservationCount()).isEqualTo(1);
+  }
+
+  @Test
+  void slownessBeforeAnIdlePeriodDoesNotCount() {
+    createDomains(Kind.HOLDER, 3);
+    recordTransits(1000, Set.of(0));
+    nowNs += LeaseSettings.DEFAULT.getIdleTimeoutNs();
+
+    assertThat(recordTransits(1400, Set.of(0))).isEmpty();
+    assertThat(recordTransits(200, Set.of(0))).containsExactly(0);
   }
 
   @Test

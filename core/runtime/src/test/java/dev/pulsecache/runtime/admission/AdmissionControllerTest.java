@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Offers each endpoint a steady rate in simulated time, against scripted downstream behavior. */
 class AdmissionControllerTest {
@@ -384,23 +386,42 @@ class AdmissionControllerTest {
     assertThat(refusalCounts).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesNothingUntilANewJvmHasCompiledItsCode(boolean doesCompilationEnd) {
+    admission.setCompilerCheck(() -> !doesCompilationEnd || clock.nowNs < 4000 * MILLISECOND_NS);
+    var server = new QueueingServer(MILLISECOND_NS, 1);
+    downstream = _ -> server.addRequest();
+    runEachMillisecond(4000, this::offerExcessOf250PerSecond);
+    assertThat(refusalCounts).isEmpty();
+
+    runEachMillisecond(4000, this::offerExcessOf250PerSecond);
+
+    assertThat(refusalCounts.containsKey(first)).isEqualTo(doesCompilationEnd);
+  }
+
+  @Test
+  void keepsItsLimitIfCompilationResumesDuringOverload() {
+    var server = new QueueingServer(MILLISECOND_NS, 1);
+    downstream = _ -> server.addRequest();
+    offerLoad(4000);
+    double limit = admission.getQueue(first, Criticality.NORMAL).limit.getValue();
+
+    admission.setCompilerCheck(() -> true);
+    offerLoad(1000);
+
+    assertThat(admission.getQueue(first, Criticality.NORMAL).limit.getValue()).isLessThan(2 * limit);
+  }
+
   @Test
   void shedsOnlyALargeQueueWhileTheCompilersAreBusy() {
     admission.setCompilerCheck(() -> true);
     var server = new QueueingServer(MILLISECOND_NS, 1);
     downstream = _ -> server.addRequest();
-    // The demand grows by 250 requests a second.
-    Runnable client =
-        () -> {
-          offerRequest(first);
-          if (clock.nowNs % (4 * MILLISECOND_NS) == 0) {
-            offerRequest(first);
-          }
-        };
-    runEachMillisecond(8000, client);
+    runEachMillisecond(8000, this::offerExcessOf250PerSecond);
     assertThat(refusalCounts).isEmpty();
 
-    runEachMillisecond(10_000, client);
+    runEachMillisecond(10_000, this::offerExcessOf250PerSecond);
 
     assertThat(admission.getWaitingCount()).isLessThan(300);
   }
@@ -436,6 +457,14 @@ class AdmissionControllerTest {
 
     long getWaitMs() {
       return Math.max(0, nextStartNs - clock.getMonotonicNs()) / MILLISECOND_NS;
+    }
+  }
+
+  /** Offers one millisecond of 1,250 requests a second. */
+  private void offerExcessOf250PerSecond() {
+    offerRequest(first);
+    if (clock.nowNs % (4 * MILLISECOND_NS) == 0) {
+      offerRequest(first);
     }
   }
 

@@ -25,6 +25,7 @@ class AdmissionKnownIssuesTest {
   private final Queue<Completion> completions =
       new PriorityQueue<>(Comparator.comparingLong(Completion::dueNs));
   private final Set<String> refusedEndpoints = new HashSet<>();
+  private int startCount;
 
   @Test
   @ExpectedToFail(
@@ -46,6 +47,7 @@ class AdmissionKnownIssuesTest {
       value = "A load above the capacity of new JVMs is refused until they have warmed up",
       withExceptions = AssertionError.class)
   void admitsEveryRequestDuringAColdStart() {
+    admission.setCompilerCheck(() -> clock.nowNs < 10_000 * MILLISECOND_NS);
     for (int timeMs = 0; timeMs < 15_000; timeMs++) {
       advanceOneMillisecond();
       // For 10 s, the cluster completes half of the offered rate.
@@ -54,6 +56,46 @@ class AdmissionKnownIssuesTest {
     }
 
     assertThat(refusedEndpoints).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "In an endpoint's first minute, busy compilers restart its warm-up during shedding",
+      withExceptions = AssertionError.class)
+  void keepsItsLimitIfCompilationResumesDuringASmallOverload() {
+    double limit = 0;
+    for (int timeMs = 0; timeMs < 9000; timeMs++) {
+      if (timeMs == 8000) {
+        limit = admission.getLimit();
+        admission.setCompilerCheck(() -> true);
+      }
+      advanceOneMillisecond();
+      // The callee completes one request per millisecond, and gets 1.25.
+      for (int count = timeMs % 4 == 0 ? 2 : 1; count > 0; count--) {
+        offerRequest("front.get", completions.size() + 1, completions.size() > 10);
+      }
+    }
+
+    assertThat(admission.getLimit()).isLessThan(2 * limit);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A queue's delay counts as normal latency if even the first requests have it",
+      withExceptions = AssertionError.class)
+  void limitsANewInstanceAmongManyThatOverloadTheCluster() {
+    admission.setInstanceCount(455);
+    for (int timeMs = 0; timeMs < 8000; timeMs++) {
+      advanceOneMillisecond();
+      if (timeMs == 4000) {
+        startCount = 0;
+      }
+      for (int index = 0; index < 8; index++) {
+        offerRequest(index < 4 ? "front.get" : "front.list", 100, /* isQueued= */ true);
+      }
+    }
+
+    assertThat(startCount).isBetween(1, 4000 / 100 / 4);
   }
 
   private void advanceOneMillisecond() {
@@ -71,6 +113,7 @@ class AdmissionKnownIssuesTest {
         new AdmissionController.Request() {
           @Override
           public void startWork(Permit permit) {
+            startCount++;
             if (isQueued) {
               permit.recordCongestion(CongestionSource.QUEUE);
             }
