@@ -128,6 +128,7 @@ record BenchRun(
             setup.cpus.getServerCpuList(), !workload.faults().isEmpty());
     if (database != null) {
       directory.runBeforeClose(database::close);
+      database.stopAfterJvmExit();
       setup.progressLog.accept("starting and loading PostgreSQL");
       database.startServers(setup.deployment.isTracked());
     }

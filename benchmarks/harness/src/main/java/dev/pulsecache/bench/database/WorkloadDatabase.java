@@ -73,6 +73,13 @@ public final class WorkloadDatabase implements AutoCloseable {
     }
   }
 
+  /** See {@link LocalPostgres#stopAfterJvmExit}. */
+  public void stopAfterJvmExit() throws IOException {
+    for (LocalPostgres server : servers) {
+      server.stopAfterJvmExit();
+    }
+  }
+
   /** Returns the services' JDBC URL, with which the driver finds the current primary. */
   public String getUrl() {
     return "jdbc:postgresql://%s/postgres?user=%s%s"

@@ -92,6 +92,22 @@ public record LocalPostgres(Path directory, InetSocketAddress address, List<Stri
     runOnData("pg_ctl", "stop", "--mode=immediate");
   }
 
+  /**
+   * Starts a shell that stops the server when this JVM has exited, even by SIGKILL. Only that exit
+   * closes the shell's standard input.
+   */
+  public void stopAfterJvmExit() throws IOException {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "read line; exec \"$@\"", "sh"));
+    command.addAll(
+        createCommand(
+            "pg_ctl", List.of("--pgdata=" + getDataDirectory(), "stop", "--mode=immediate")));
+    new ProcessBuilder(command)
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
   /** Turns a standby into a primary. */
   public void promoteStandby() throws IOException {
     runOnData("pg_ctl", "promote");
@@ -145,12 +161,17 @@ public record LocalPostgres(Path directory, InetSocketAddress address, List<Stri
     runProgram(program, Stream.concat(Stream.of(dataOption), Stream.of(arguments)).toList());
   }
 
-  @CanIgnoreReturnValue
-  private String runProgram(String program, List<String> arguments) throws IOException {
+  private List<String> createCommand(String program, List<String> arguments) {
     List<String> command = new ArrayList<>(commandPrefix);
     command.addAll(IS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
     command.add(findProgram(program).orElse(program));
     command.addAll(arguments);
+    return command;
+  }
+
+  @CanIgnoreReturnValue
+  private String runProgram(String program, List<String> arguments) throws IOException {
+    List<String> command = createCommand(program, arguments);
     Process process =
         new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
