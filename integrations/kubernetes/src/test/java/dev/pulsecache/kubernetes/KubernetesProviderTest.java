@@ -30,9 +30,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every client has the mock server's address, and none reads the machine's configuration. */
 class KubernetesProviderTest implements MemberProvider.Listener {
@@ -118,6 +122,22 @@ class KubernetesProviderTest implements MemberProvider.Listener {
     assertThat(failures.getFirst()).hasMessageContaining("shop/members");
   }
 
+  /** The informer replaces a silent watch only after 1.2 times the timeout that it requests. */
+  @Test
+  @ExpectedToFail(
+      value = "A watch whose connection is dropped silently is replaced after 6 to 12 minutes",
+      withExceptions = AssertionError.class)
+  void watchTimesOutWithinAMinute() throws InterruptedException {
+    Matcher timeoutS = Pattern.compile("timeoutSeconds=(\\d+)").matcher("");
+    try (var _ = startWatch()) {
+      do {
+        timeoutS.reset(server.takeRequest(TIMEOUT.toSeconds(), TimeUnit.SECONDS).getPath());
+      } while (!timeoutS.find());
+    }
+
+    assertThat(Integer.parseInt(timeoutS.group(1))).isLessThanOrEqualTo(60);
+  }
+
   @Override
   public void handleMembers(List<Member> members) {
     reports.add(members);
@@ -135,8 +155,22 @@ class KubernetesProviderTest implements MemberProvider.Listener {
   }
 
   private MemberProvider.Watch startWatch() {
-    return new KubernetesProvider(this::createConfig)
-        .watchMembers("prices", new KubernetesService("shop", "members"), this);
+    MemberProvider.Watch watch =
+        new KubernetesProvider(this::createConfig)
+            .watchMembers("prices", new KubernetesService("shop", "members"), this);
+    return () -> {
+      try (watch) {
+        awaitWatchEvent();
+      }
+    };
+  }
+
+  /** The mock server may fail to stop while a watch is still connecting. */
+  private void awaitWatchEvent() {
+    await().atMost(TIMEOUT).until(() -> !reports.isEmpty());
+    applySlice("last", "members", "IPv4", createEndpoint("last", "192.0.2.99", true, false));
+    var member = new Member("prices-last", "192.0.2.99", "east", State.READY);
+    await().atMost(TIMEOUT).until(() -> reports.getLast().contains(member));
   }
 
   private void awaitMembers(Member... expected) {

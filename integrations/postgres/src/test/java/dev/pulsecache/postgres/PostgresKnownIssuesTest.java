@@ -135,6 +135,54 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A join on two columns depends on one",
+      withExceptions = AssertionError.class)
+  void dependsOnBothColumnsOfAJoin() throws SQLException {
+    assertDependsOnShopAndItem(
+        "ALTER TABLE stock ADD PRIMARY KEY (shop, item)",
+        "stock JOIN picks USING (shop, item) WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A query by part of a composite key depends on one column",
+      withExceptions = AssertionError.class)
+  void dependsOnTwoOfThreeKeyColumns() throws SQLException {
+    assertDependsOnShopAndItem(
+        "ALTER TABLE stock ADD PRIMARY KEY (shop, item, batch)",
+        "stock WHERE shop = 1 AND item = 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A query by a unique index without a constraint depends on one column",
+      withExceptions = AssertionError.class)
+  void dependsOnBothColumnsOfAUniqueIndex() throws SQLException {
+    assertDependsOnShopAndItem(
+        "CREATE UNIQUE INDEX ON stock (shop, item)", "stock WHERE shop = 1 AND item = 2");
+  }
+
+  /** Each changed row has either the shop or the item of the row that {@code source} selects. */
+  private void assertDependsOnShopAndItem(String keySql, String source) throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE TABLE stock (shop int, item int, batch int, level int);
+        CREATE TABLE picks (id int PRIMARY KEY, shop int, item int);
+        INSERT INTO stock VALUES (1, 1, 0, 11), (1, 2, 0, 12), (2, 2, 0, 22);
+        INSERT INTO picks VALUES (1, 1, 2);
+        %s;
+        SELECT pulse.track_table('stock'), pulse.track_table('picks')
+        """
+            .formatted(keySql));
+
+    assertStaysCached(
+        new Query("SELECT level FROM " + source),
+        "UPDATE stock SET level = level + 1 WHERE shop = item");
+  }
+
   /** Returns an attached database that no tracker polls. */
   private DataSource createUnusedDatabase(String name) throws SQLException {
     DataSource dataSource = StoreCopyTest.createDatabase(connection, name);

@@ -9,6 +9,8 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.grpc.ProtobufCodec;
 import dev.pulsecache.grpc.PulseGrpc;
+import dev.pulsecache.postgres.PostgresSchema;
+import dev.pulsecache.postgres.PostgresServer;
 import dev.pulsecache.store.StoreCluster;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptor;
@@ -23,20 +25,28 @@ import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.grpc.client.autoconfigure.GrpcClientProperties;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.core.env.Environment;
 import org.springframework.grpc.client.ChannelBuilderOptions;
 import org.springframework.grpc.client.GrpcChannelFactory;
 import org.springframework.grpc.server.GlobalServerInterceptor;
@@ -151,15 +161,53 @@ class SpringGrpcTest {
     }
   }
 
+  static final class SqlService extends CatalogGrpc.CatalogImplBase {
+    final AtomicInteger runCount = new AtomicInteger();
+    private final DataSource dataSource;
+
+    SqlService(DataSource dataSource) {
+      this.dataSource = dataSource;
+    }
+
+    @Override
+    public void getProduct(ProductRequest request, StreamObserver<Product> observer) {
+      runCount.incrementAndGet();
+      try (Connection connection = dataSource.getConnection();
+          Statement statement = connection.createStatement();
+          ResultSet row = statement.executeQuery("SELECT cents FROM prices WHERE id = 1")) {
+        observer.onNext(Product.newBuilder().setCents(row.next() ? row.getLong(1) : 0).build());
+        observer.onCompleted();
+      } catch (SQLException e) {
+        observer.onError(e);
+      }
+    }
+  }
+
+  @EnableAutoConfiguration
+  static class SqlApplication {
+    @Bean
+    DataSource dataSource(Environment environment) {
+      var dataSource = new PGSimpleDataSource();
+      dataSource.setUrl(environment.getRequiredProperty("database-url"));
+      return dataSource;
+    }
+
+    @Bean
+    SqlService sqlService(DataSource dataSource) {
+      return new SqlService(dataSource);
+    }
+  }
+
   @BeforeAll
   static void startServices(@TempDir Path directory) throws Exception {
-    Map<String, Integer> instanceCounts = Map.of("front", 1, "catalog", 1, "customized", 1);
+    Map<String, Integer> instanceCounts =
+        Map.of("front", 1, "catalog", 1, "customized", 1, "sql", 1);
     cluster = new StoreCluster(directory, 1, instanceCounts, Map.of(), _ -> {});
     instanceCounts.keySet().forEach(service -> cluster.stopProcess(service + "-0"));
     clusterFile = directory.resolve("cluster.yaml");
     ClusterFile.parse(
             """
-            services: {front: {}, catalog: {}, customized: {}}
+            services: {front: {}, catalog: {}, customized: {}, sql: {}}
             request_timeout: 60s
             lease: {duration: 4s}
             audit_sample_rate: 0
@@ -228,6 +276,13 @@ class SpringGrpcTest {
   }
 
   @Test
+  void hitsInServer() {
+    assertSomeCallHits(
+        catalog.getBean(CatalogService.class).runCount,
+        connect(getTarget(catalog), ChannelBuilderOptions.defaults()));
+  }
+
+  @Test
   void keepsSizeLimitOfChannel() {
     var stub = connect("catalog", ChannelBuilderOptions.defaults());
     ByteString image = ByteString.copyFrom(new byte[2000]);
@@ -261,6 +316,59 @@ class SpringGrpcTest {
       assertThat(connectAsUser("customized", "ann").getProduct(createRequest("user")).getTagsList())
           .containsExactly("ann");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server with a builder customizer caches nothing",
+      withExceptions = AssertionError.class)
+  void cachesServerWithCustomizer() {
+    try (var customized = startService(CustomizedApplication.class, "customized", "none")) {
+      assertSomeCallHits(
+          customized.getBean(CatalogService.class).runCount,
+          connect(getTarget(customized), ChannelBuilderOptions.defaults()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A channel with a builder customizer caches nothing",
+      withExceptions = AssertionError.class)
+  void cachesChannelWithCustomizer() {
+    var options =
+        ChannelBuilderOptions.defaults().withCustomizer((_, builder) -> builder.userAgent("shop"));
+    Channel cachingChannel = connect("catalog", ChannelBuilderOptions.defaults()).getChannel();
+
+    assertThat(connect("catalog", options).getChannel()).hasSameClassAs(cachingChannel);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A gRPC method that uses a DataSource is not cached",
+      withExceptions = AssertionError.class)
+  void cachesMethodThatQueriesTrackedTable() throws Exception {
+    try (var database = PostgresServer.start();
+        Connection connection = database.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE prices (id int PRIMARY KEY, cents int)");
+      PostgresSchema.trackTable(connection, "prices", List.of("id"));
+      try (var service =
+          startService(
+              SqlApplication.class, "sql", "none", "--database-url=" + database.getUrl())) {
+        assertSomeCallHits(
+            service.getBean(SqlService.class).runCount,
+            connect(getTarget(service), ChannelBuilderOptions.defaults()));
+      }
+    }
+  }
+
+  private static void assertSomeCallHits(
+      AtomicInteger runCount, CatalogGrpc.CatalogBlockingStub stub) {
+    int callCount = 200;
+    for (int index = 0; index < callCount; index++) {
+      stub.getProduct(createRequest("repeated"));
+    }
+    assertThat(runCount).hasValueLessThan(callCount);
   }
 
   private static void waitForHit(

@@ -16,9 +16,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SidecarRoleTest {
   private final int applicationPort = findFreePort();
@@ -62,6 +65,35 @@ class SidecarRoleTest {
       assertThat(Duration.ofNanos(System.nanoTime() - startNs))
           .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A second without a request counts as the removal from the load balancer",
+      withExceptions = AssertionError.class)
+  void drainOutlastsTenSecondsBetweenTwoRequestsOfALoadBalancer() throws Exception {
+    try (var sidecar = startSidecar()) {
+      sendRequest();
+
+      assertNotDoneWithin10Seconds(DrainDelays.awaitDeregistration(sidecar.getNode()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An application that keeps its listener does not count as shutting down",
+      withExceptions = AssertionError.class)
+  void drainOutlastsAnApplicationThatListensForTenMoreSeconds() throws Exception {
+    try (var _ = new ServerSocket(applicationPort, 1, InetAddress.getLoopbackAddress());
+        var sidecar = startSidecar()) {
+      assertNotDoneWithin10Seconds(DrainDelays.awaitApplication(sidecar, sidecar.drain()));
+    }
+  }
+
+  private static void assertNotDoneWithin10Seconds(CompletableFuture<?> delay) {
+    assertThat(delay)
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableOfType(TimeoutException.class);
   }
 
   private Sidecar startSidecar() throws IOException {

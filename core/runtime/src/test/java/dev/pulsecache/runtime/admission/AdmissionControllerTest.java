@@ -410,7 +410,8 @@ class AdmissionControllerTest {
     admission.setCompilerCheck(() -> true);
     offerLoad(1000);
 
-    assertThat(admission.getQueue(first, Criticality.NORMAL).limit.getValue()).isLessThan(2 * limit);
+    assertThat(admission.getQueue(first, Criticality.NORMAL).limit.getValue())
+        .isLessThan(2 * limit);
   }
 
   @Test

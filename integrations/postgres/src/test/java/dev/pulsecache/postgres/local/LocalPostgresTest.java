@@ -38,7 +38,8 @@ class LocalPostgresTest {
 
   /** Owns the server in the directory {@code arguments[0]}. */
   public static void main(String[] arguments) throws IOException {
-    new LocalPostgres(Path.of(arguments[0]), new InetSocketAddress(0), List.of()).stopAfterJvmExit();
+    new LocalPostgres(Path.of(arguments[0]), new InetSocketAddress(0), List.of())
+        .stopAfterJvmExit();
     System.out.println("started");
     var _ = System.in.read();
   }
