@@ -3,19 +3,19 @@ name: holiday-zone-pause
 description: >
   A short run of the holiday peak with two losses of a zone. Every process of a zone is paused for 22 s at 60% of the peak, and later
   those of another zone at the peak.
-duration_s: 330
-warmup_s: 159
+duration_s: 350
+warmup_s: 179
 
 faults:
-  - {at_s: 180, duration_s: 22, action: pause, target: {type: zone, index: 1}}
-  - {at_s: 305, duration_s: 22, action: pause, target: {type: zone, index: 2}}
+  - {at_s: 200, duration_s: 22, action: pause, target: {type: zone, index: 1}}
+  - {at_s: 325, duration_s: 22, action: pause, target: {type: zone, index: 2}}
 
 # Those of pullwick-holiday.yaml, with other ramps.
 streams:
   - name: storefront
     arrival: poisson
     scaled: true
-    rate: [[0, 2000], [20, 10000], [110, 360000], [240, 360000], [270, 600000], [3600, 600000]]
+    rate: [[0, 2000], [30, 10000], [100, 150000], [160, 360000], [260, 360000], [290, 600000], [3600, 600000]]
     mix:
       - {share: 0.23, call: gateway.get_product, variables: {user: shopper, product: popular_product}, args: [user, product]}
       - {share: 0.18, call: gateway.get_cart, variables: {user: shopper}, args: [user]}
@@ -51,17 +51,17 @@ streams:
   - name: feed
     arrival: poisson
     scaled: true
-    rate: [[0, 3], [20, 15], [110, 540], [240, 540], [270, 900], [3600, 900]]
+    rate: [[0, 3], [30, 15], [100, 225], [160, 540], [260, 540], [290, 900], [3600, 900]]
     mix:
       - {share: 0.5, call: gateway.import_levels, variables: {store: any_store, first: any_product}, args: [store, first, uid]}
       - {share: 0.5, call: gateway.import_prices, variables: {store: any_store, first: any_product}, args: [store, first, uid]}
 
 objectives:
-  - {stream: storefront, window_s: [159, 179], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
-  - {stream: storefront, window_s: [180, 200], max_lost_checkout_seconds: 2}
-  - {stream: storefront, window_s: [190, 202], max_error_share: 0.001, read_p99_ms: 100}
-  - {stream: storefront, window_s: [202, 240], max_error_share: 0.001, read_p99_ms: 100}
-  - {stream: storefront, window_s: [284, 304], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
-  - {stream: feed, window_s: [284, 304], max_error_share: 0.001}
-  - {stream: storefront, window_s: [305, 325], max_lost_checkout_seconds: 2}
-  - {stream: storefront, window_s: [315, 327], max_error_share: 0.001, read_p99_ms: 100}
+  - {stream: storefront, window_s: [179, 199], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
+  - {stream: storefront, window_s: [200, 220], max_lost_checkout_seconds: 2}
+  - {stream: storefront, window_s: [210, 222], max_error_share: 0.001, read_p99_ms: 100}
+  - {stream: storefront, window_s: [222, 260], max_error_share: 0.001, read_p99_ms: 100}
+  - {stream: storefront, window_s: [304, 324], read_p50_ms: 20, read_p99_ms: 100, write_p99_ms: 250, max_error_share: 0.001}
+  - {stream: feed, window_s: [304, 324], max_error_share: 0.001}
+  - {stream: storefront, window_s: [325, 345], max_lost_checkout_seconds: 2}
+  - {stream: storefront, window_s: [335, 347], max_error_share: 0.001, read_p99_ms: 100}
