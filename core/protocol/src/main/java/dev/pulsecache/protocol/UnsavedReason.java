@@ -1,6 +1,9 @@
 package dev.pulsecache.protocol;
 
-/** Why a response was not saved. A result inherits the reason of an unsaved dependency. */
+/**
+ * Why a response was not saved. A result inherits the reason of an unsaved dependency. The names
+ * appear in metrics and {@code Cache-Status}, so a rename breaks users.
+ */
 public enum UnsavedReason {
   /** The request was a write or did not ask for a save. */
   NOT_REQUESTED,
@@ -17,7 +20,7 @@ public enum UnsavedReason {
   /** A dependency's link is late, or its lease is behind the lease limit (R6, R9). */
   LEASE_BEHIND,
   /** The result is above {@code max_height}. */
-  MAX_HEIGHT_EXCEEDED,
+  TOO_HIGH,
   /** A memory budget is exhausted (R12). */
   OUT_OF_BUDGET,
   /** The instance is draining, or caching is switched off. */

@@ -103,7 +103,7 @@ public final class NodeDiagnostics {
       case INVALIDATED -> "a dependency was invalidated while the handler ran";
       case WRITE_IN_PROGRESS -> "a store key that it reads is being written";
       case LEASE_BEHIND -> "the link to a dependency is new or late";
-      case MAX_HEIGHT_EXCEEDED -> "its chain of calls is too deep";
+      case TOO_HIGH -> "its chain of calls is too deep";
       case OUT_OF_BUDGET -> "it does not fit in a memory budget";
       case DISABLED -> "caching is off, or an instance is draining, here or below";
       case STORE_UNAVAILABLE -> "the store does not answer, so the database is read uncached";

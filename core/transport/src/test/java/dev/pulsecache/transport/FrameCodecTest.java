@@ -141,7 +141,7 @@ class FrameCodecTest {
     assertThat(Arrays.toString(UnsavedReason.values()))
         .startsWith(
             "[NOT_REQUESTED, NONDETERMINISTIC, UNTRACKED_INPUT, ERROR, INVALIDATED,"
-                + " WRITE_IN_PROGRESS, LEASE_BEHIND, MAX_HEIGHT_EXCEEDED, OUT_OF_BUDGET, DISABLED");
+                + " WRITE_IN_PROGRESS, LEASE_BEHIND, TOO_HIGH, OUT_OF_BUDGET, DISABLED");
   }
 
   @ParameterizedTest

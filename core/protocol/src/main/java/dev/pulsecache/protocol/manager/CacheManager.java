@@ -311,7 +311,7 @@ public final class CacheManager extends Manager {
     } else if (readSet.clearCount != clearCount.get()) {
       return UnsavedReason.INVALIDATED;
     } else if (readSet.height > Deadlines.MAX_HEIGHT) {
-      return UnsavedReason.MAX_HEIGHT_EXCEEDED;
+      return UnsavedReason.TOO_HIGH;
     } else if (!tryReserve(grantor.getResultBytes(key, readSet.entries.size()), body.length)) {
       return UnsavedReason.OUT_OF_BUDGET;
     }
