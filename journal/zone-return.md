@@ -1,0 +1,51 @@
+# A returning zone gets what it proves
+
+## Problem
+
+On [45 machines](holiday-tenth.md), 5 to 7% of the requests failed while a zone returned, and a [full-size simulation](holiday-capacity.md) failed 58%. Both windows began while the survivors were still refusing
+(19 to 21%, and 37%), so much of that was the loss and not the return. The question was what the return adds.
+
+## Method
+
+`bin/simulate scale --zones 3 --zone-round-trip 2ms --real-time --scale 0.036 --hosts 9 --shards 3 --rate-factor 0.25` with the holiday workload and its sizing, which is 5,400 requests/s. Zone 1 is away from second 250 to 275.
+Each row is one run with one seed, without the checker. A tenth of the size at key share 0.2 was started and abandoned: it had simulated 90 of 400 seconds after three minutes on a busy machine.
+
+**No run reproduced failed requests during the return.** They showed how the zone harms the others before it has any client.
+
+| Finding | Evidence, or how it was found |
+|---|---|
+| The replay's minimum rate saturates a cold zone. | A cold read makes about 50 calls, so 100 a second per gateway exceed the zone's whole usual load. Its hosts were 100% busy for 12 s. At key share 0.3 and host speed 0.55, 52 links were late and writes waited up to 1.3 s for its grants. |
+| That load then lands on the survivors. | A caller that finds its own zone's instance late sends the call to another zone. A tenth of the bytes crossed zones for 30 s, and a survivor's CPU use rose by 12%. |
+| The timeout made gateways ready without proof. | Cold reads exceed 50 ms on this network even on idle hosts. One gateway of five became ready only at its 60th second. |
+| The balancer's ramp ran on the clock. | From the code: it began with the first ready gateway, and had ended when the others timed out together. A refusal did not slow it, and lowered the zone's outstanding requests. |
+| Only one survivor's tenants were replayed. | From the code: every gateway chose the first established witness, and those were listed by zone. |
+
+## Changes
+
+| Change | Rejected |
+|---|---|
+| The replay has at most as many reads outstanding as its rate needs if they are timely: five at the minimum, where it had 256. | A lower minimum rate. Cold reads are late at any rate, so the replay would stay there, and compile nothing. |
+| The latency limit doubles every 15 s, and there is no timeout. The share of failed reads is compared with the source's. | Never relaxing the limit, which keeps a merely slower gateway out for good. A fixed share of failures, which keeps capacity away from an overloaded cluster. |
+| The balancer's ramp follows the zone's share of failed requests, against that of all zones. It is capped by the ready gateways, and scales the bound on outstanding requests. | Repeating a refused request elsewhere, which HAProxy can do only within one backend. Feedback for all zones at all times, which would send an overloaded zone's users to cold caches. |
+| Each gateway begins its list of witnesses at another position. | A header that marks a displaced tenant, so that only those are replayed. Not built; see below. |
+
+## Figures
+
+A crash, at key share 0.1 and host speed 0.6. The second column also has three unrelated commits. No request failed during either return, so the balancer's feedback did not act, and **its gain is not measured**.
+
+| | Before (`99afa1ce`) | After |
+|---|--:|--:|
+| Write p99 in the worst 4 s of the return, ms (130 before it) | 499 | 301 |
+| Read p99 in the worst 4 s, ms | 119 | 100 |
+| Read p99 of the 85 s, ms | 93 | 86 |
+| Bytes that cross zones, at most | 10% | Under 0.5% |
+| The zone's cores in the first 8 s, of 12 | 10.8 | 7.0 |
+| The last gateway is ready after | 60 s, by the timeout | 37 s |
+
+A paused zone, at key share 0.3 and host speed 0.55, returned without an error and was ready after 10 s before these changes.
+
+## What remains
+
+- Two thirds of the replayed reads belong to tenants that will not come to the zone. They fill its caches and cost the leaders reads. Only the balancer knows a request's home zone.
+- The ramp reacts to failures and to the mean latency, not to the 99th percentile.
+- Other load balancers have no such feedback, and rely on the replay alone.
