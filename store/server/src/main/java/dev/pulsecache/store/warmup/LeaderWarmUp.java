@@ -34,7 +34,8 @@ public final class LeaderWarmUp {
   private static final Duration MIN_START_DELAY = Duration.ofSeconds(20);
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(90);
 
-  private static final Duration TERM_INTERVAL = Duration.ofMillis(200);
+  /** It pauses this many times as long as a term took, so it yields most on a busy host. */
+  private static final int PAUSE_FACTOR = 4;
 
   private static final ReadEndpoint<Integer, Integer> READ_PAGE =
       ReadEndpoint.of("warm_up.read_page", Integer.class, Integer.class);
@@ -76,6 +77,7 @@ public final class LeaderWarmUp {
   static void runTerms(WarmUpCluster cluster, int termCount) throws InterruptedException {
     cluster.client().addEndpoint(new EndpointBinding<>(READ_PAGE, LeaderWarmUp::readPage));
     for (int term = 0; term < termCount; term++) {
+      long startNs = System.nanoTime();
       cluster.log().startNextTerm().join();
       for (int page = 0; page < PAGE_COUNT; page++) {
         CompletableFuture<Outcome> read = cluster.callEndpoint(READ_PAGE, page);
@@ -85,7 +87,7 @@ public final class LeaderWarmUp {
             term);
         read.join();
       }
-      Thread.sleep(TERM_INTERVAL);
+      Thread.sleep(Duration.ofNanos(PAUSE_FACTOR * (System.nanoTime() - startNs)));
     }
   }
 
