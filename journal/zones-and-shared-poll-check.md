@@ -69,7 +69,7 @@ Reading found it. A first probe reproduced it in 0 of 642 timeouts, which wrongl
 
 ## Review of the tests that changed since 17a16431
 
-No seed range shrank, no existing workload became lighter, and no freshness or durability assertion was relaxed. These changes lack an equally strict replacement:
+No seed range shrank, no existing workload became lighter, and no freshness or durability assertion was relaxed. These changes lacked an equally strict replacement, and a [later review](restored-tests.md) followed each up:
 
 | Test | Change |
 |---|---|
