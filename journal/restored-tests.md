@@ -22,7 +22,7 @@ The verdicts come from reading the diffs.
 | File | Verdict |
 |---|---|
 | `AdmissionKnownIssuesTest` | **Weakened, and restored.** The cold start had lost its busy compilers, so it no longer reached the warm-up. It still fails with them. `admitsCheapEndpointOnAStarvedHost` moved to the passing tests with the same load. |
-| The `KnownIssuesTest` classes of Spring, codecs, PostgreSQL, the sidecar, fallback, replication, the store, leases, cache state, retries and puts | Cases left when their issues were closed. Twenty-three names no longer occur, and the others remain as tests. Only the names were compared here; [another review](test-review-closed-set.md) read the replacements. |
+| The `KnownIssuesTest` classes of Spring, codecs, PostgreSQL, the sidecar, fallback, replication, the store, leases, cache state, retries and puts | Cases left when their issues were closed. Twenty-seven names no longer occur, and the others remain as tests. Only the names were compared here; [another review](test-review-closed-set.md) read the replacements. |
 | `mutants.txt` | **Weakened, and restored** as above. The mutant for wire version 2 left with that version's code; 2d9a8184 speaks version 3. |
 | `SimulationTest` | Stricter. The former ranges remain, the 4 s lease as `LONG_LEASE_*`. There are 800 more seeds, and seed 121 must now pass. |
 | `SimulationKnownIssuesTest` | Its seed changed from 121 to 2016, which only selects an example of the open issue. |
