@@ -25,7 +25,7 @@ The verdicts come from reading the diffs.
 | The `KnownIssuesTest` classes of Spring, codecs, PostgreSQL, the sidecar, fallback, replication, the store, leases, cache state, retries and puts | Cases left when their issues were closed. Twenty-seven names no longer occur, and the others remain as tests. Only the names were compared here; [another review](test-review-closed-set.md) read the replacements. |
 | `mutants.txt` | **Weakened, and restored** as above. The mutant for wire version 2 left with that version's code; 2d9a8184 speaks version 3. |
 | `SimulationTest` | Stricter. The former ranges remain, the 4 s lease as `LONG_LEASE_*`. There are 800 more seeds, and seed 121 must now pass. |
-| `SimulationKnownIssuesTest` | Its seed changed from 121 to 2016, which only selects an example of the open issue. |
+| `SimulationKnownIssuesTest` | Its former seeds 121 and 2016 must now pass. Seed 1397 shows another issue, a result that is lost in intermittent partitions. |
 | `Profile`, `Scenario` | The former scenarios keep their leases and drift. The new ones, with the default lease of 1.1 s, never get a drift of 5%; the default bound is 1%. |
 | `RecoveryCheck` | Stricter. It also checks survival with links of the older version. |
 | `ServiceInstance`, `SimulatedLeaderTerm`, `SimulatedShard`, `ManagerLoop`, `CheckedCoalescer`, `RandomFaultInjector`, `Coverage` | They model more mechanisms, and no bound changed. |
