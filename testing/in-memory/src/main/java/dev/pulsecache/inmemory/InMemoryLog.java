@@ -448,6 +448,11 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isTransferRefusedByPeer() {
+    return peerIds.stream().filter(policy::isResponsive).anyMatch(candidates::isTransferRefusedBy);
+  }
+
+  @Override
   public boolean isPeerDelayed(String memberId) {
     return policy.isDelayed(memberId);
   }
