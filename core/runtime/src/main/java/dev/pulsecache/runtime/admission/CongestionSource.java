@@ -13,14 +13,6 @@ public final class CongestionSource {
 
   private CongestionSource() {}
 
-  public static int describeQueue(QueueDelayMonitor monitor) {
-    return monitor.isQueueing() ? Math.clamp(monitor.getStandingDelayNs() / 1_000_000, 1, 10_000) : QUEUE;
-  }
-
-  public static long getCalleeDelayNs(int sourceId) {
-    return isStall(sourceId) ? 0 : sourceId * 1_000_000L;
-  }
-
   public static boolean isStall(int sourceId) {
     return (sourceId & STALL) != 0;
   }

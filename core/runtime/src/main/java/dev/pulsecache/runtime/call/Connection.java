@@ -421,7 +421,6 @@ final class Connection implements LinkListener {
     }
     if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
       long transitNs = Math.max(0, nowNs - request.sentNs - response.serviceTimeNs());
-      peer.getKeyShare().trace(peer.toString(), 0, transitNs / 1e6);
       peer.getKeyShare().recordCall(caller.transitMonitor.isOutlier(transitNs), nowNs);
       recordTransit(transitNs, nowNs);
     }
@@ -462,11 +461,6 @@ final class Connection implements LinkListener {
   }
 
   private void handleCongestion(Frame.Congestion notice) {
-    long delayNs = CongestionSource.getCalleeDelayNs(notice.sourceId());
-    if (delayNs > 0) {
-      peer.getKeyShare().trace(peer.toString(), 2, delayNs / 1e6);
-      peer.getKeyShare().recordQueueDelay(delayNs, caller.clock.getMonotonicNs());
-    }
     SentRequest request = requestsById.get(notice.requestId());
     if (request != null) {
       request.exchange.reportCongestion(notice.sourceId());

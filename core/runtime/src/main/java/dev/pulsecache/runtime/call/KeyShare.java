@@ -93,34 +93,12 @@ public final class KeyShare {
 
   /** Takes one call as a sample of the time since the previous one. */
   public void recordCall(boolean isSlow, long nowNs) {
-    if (isSlow && FASTOUT) share = Math.min(share, CAP);
     share = getShare(nowNs);
     isWarmingUp &= share < 1;
     double minShare = isWarmingUp ? MIN_WARM_UP_SHARE : MIN_SLOW_SHARE;
     if (isSlow && share > minShare) {
       double durationNs = (double) Math.min(nowNs - updatedNs, MAX_SAMPLE_DURATION_NS);
       share = Math.max(minShare, share - FALL_RATE_MULTIPLIER * durationNs / RISE_DURATION_NS);
-    }
-    updatedNs = nowNs;
-  }
-
-  public static volatile boolean ON = !Boolean.getBoolean("study.late");
-  static final double F = Double.parseDouble(System.getProperty("study.fall", "0"));
-  static final double G = Double.parseDouble(System.getProperty("study.maxgain", "4"));
-  static final double CAP = Double.parseDouble(System.getProperty("study.cap", "1.05"));
-
-  static final boolean FASTOUT = Boolean.getBoolean("study.fastout");
-  static final double D = Double.parseDouble(System.getProperty("study.floor", "0"));
-  public static final java.util.Map<String, double[]> STATS = new java.util.concurrent.ConcurrentHashMap<>();
-  void trace(String id, int i, double v) { STATS.compute(id, (_, a) -> { a = a == null ? new double[5] : a; a[i]++; a[i+1] += v; if (i == 0) a[4] += Math.min(1, share); return a; }); }
-  void recordQueueDelay(long delayNs, long nowNs) {
-    if (F == 0 || !ON) return;
-    lastReportNs = nowNs;
-    share = Math.min(CAP, getShare(nowNs));
-    double minShare = Math.max(MIN_SLOW_SHARE, D * 1e6 / Math.max(10e6, delayNs));
-    if (share > minShare) {
-      double durationNs = (double) Math.min(nowNs - updatedNs, MAX_SAMPLE_DURATION_NS);
-      share = Math.max(minShare, share - F * Math.clamp(delayNs / 10e6, 1, G) * durationNs / 1e9);
     }
     updatedNs = nowNs;
   }
@@ -156,9 +134,6 @@ public final class KeyShare {
   public boolean containsKey(long routingHash) {
     return share >= 1 || getRank(routingHash) < getShare(clock.getMonotonicNs());
   }
-
-  long lastReportNs = Long.MIN_VALUE;
-  public boolean isQuiet() { return containsAllKeys() && clock.getMonotonicNs() - 500_000_000L > lastReportNs; }
 
   public boolean containsAllKeys() {
     return getShare(clock.getMonotonicNs()) >= 1;

@@ -184,7 +184,7 @@ public final class Dispatcher {
         span.endWithHit();
       }
       if (isCongested(endpoint, /* isPeerRequest= */ true, nowNs)) {
-        link.sendCongestionNotice(frame, CongestionSource.describeQueue(endpoint.queueDelay));
+        link.sendCongestionNotice(frame, CongestionSource.QUEUE);
       }
       link.sendResponse(frame, hit);
     } else if (endpoint.isWrite()) {

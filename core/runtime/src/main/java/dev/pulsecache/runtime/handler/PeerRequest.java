@@ -72,7 +72,7 @@ final class PeerRequest extends IncomingRequest {
   private void sendDeferredNotice() {
     if (hasDeferredNotice) {
       hasDeferredNotice = false;
-      link.sendCongestionNotice(frame, CongestionSource.describeQueue(endpoint.queueDelay));
+      link.sendCongestionNotice(frame, CongestionSource.QUEUE);
     }
   }
 }

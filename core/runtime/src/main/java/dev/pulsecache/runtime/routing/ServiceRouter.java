@@ -243,7 +243,7 @@ final class ServiceRouter implements Router {
         next =
             peer.getKeyShare().isWarmingUp() && !peer.getKeyShare().containsKey(routingHash)
                 ? selector.findInstance(routingHash, this::hasSpareCapacity)
-                : STRICT && !peer.getKeyShare().containsKey(routingHash) ? findUncongested(index) : selector.findNeighbor(index, routingHash, this::hasSpareCapacity);
+                : selector.findNeighbor(index, routingHash, this::hasSpareCapacity);
         skippedOwner = next == KeyRing.NO_INSTANCE ? null : peer;
       } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
         int secondIndex =
@@ -261,12 +261,6 @@ final class ServiceRouter implements Router {
         }
       }
       return next == KeyRing.NO_INSTANCE ? index : next;
-    }
-
-    static final boolean STRICT = Boolean.getBoolean("study.strict");
-    private int findUncongested(int index) {
-      int second = selector.findNeighbor(index, routingHash, other -> other != index && isEligible(members.get(other)) && members.get(other).checkHealth());
-      return second != KeyRing.NO_INSTANCE && hasSpareCapacity(second) && members.get(second).getKeyShare().isQuiet() ? second : KeyRing.NO_INSTANCE;
     }
 
     private boolean hasSpareCapacity(int index) {
