@@ -39,6 +39,7 @@ public final class EndpointQueue {
 
   private final AdmissionController controller;
   private final LatencyTarget target = new LatencyTarget();
+  private final DemandMonitor demand = new DemandMonitor();
   private final QueuePolicy policy;
   private final HandlerQueueDetector handlerQueue = new HandlerQueueDetector();
   private final Deque<WaitingRequest> requests = new ArrayDeque<>();
@@ -73,8 +74,11 @@ public final class EndpointQueue {
    */
   public boolean checkFull() {
     boolean isFull = pendingCount.get() >= maxPendingCount;
-    if (isFull && !hasRefused) {
-      hasRefused = true;
+    if (isFull) {
+      demand.recordArrival();
+      if (!hasRefused) {
+        hasRefused = true;
+      }
     }
     return isFull;
   }
@@ -86,6 +90,7 @@ public final class EndpointQueue {
 
   /** Starts or refuses an announced request, now or before {@code timeoutNs} has passed. */
   public void admitRequest(Request request, long arrivalNs, long timeoutNs) {
+    demand.recordArrival();
     if (requests.size() < MAX_WAITING_COUNT) {
       requests.addLast(new WaitingRequest(request, arrivalNs, timeoutNs));
       limit.recordDemand(slotCount + requests.size());
@@ -109,6 +114,7 @@ public final class EndpointQueue {
   void recordOutcome(Status status, long latencyNs, boolean isReported, long nowNs) {
     runningCount--;
     if (status == Status.OK) {
+      demand.recordSuccess();
       handlerQueue.recordSuccess(latencyNs);
       target.recordSuccess((double) latencyNs, isReported);
     } else if (status == Status.OUTCOME_UNKNOWN
@@ -124,7 +130,7 @@ public final class EndpointQueue {
   }
 
   void releaseSlot(long ageNs, boolean isReported, boolean isFinished, long nowNs) {
-    double targetNs = target.getValueNs(policy.isRecovering(nowNs));
+    double targetNs = target.getValueNs(policy.isRecovering(nowNs), demand.hasLostGoodput(nowNs));
     limit.recordSample((double) ageNs / targetNs, isReported, isFinished, slotCount--);
     lastReleaseNs = nowNs;
     lastSlotDurationNs = ageNs;
@@ -181,6 +187,7 @@ public final class EndpointQueue {
   }
 
   void tick(double minLimit, double reservedLimit, long elapsedNs, long nowNs) {
+    demand.tick(elapsedNs, nowNs);
     int demandCount = slotCount + requests.size();
     boolean isWarmingUp = policy.checkWarmingUp(controller.isCompilerBusy, nowNs);
     double warmUpLimit = isWarmingUp ? WARM_UP_LIMIT_FACTOR * minLimit : 0;
