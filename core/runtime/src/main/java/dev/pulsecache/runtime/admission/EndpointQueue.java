@@ -39,7 +39,6 @@ public final class EndpointQueue {
 
   private final AdmissionController controller;
   private final LatencyTarget target = new LatencyTarget();
-  private final DemandMonitor demand = new DemandMonitor();
   private final QueuePolicy policy;
   private final HandlerQueueDetector handlerQueue = new HandlerQueueDetector();
   private final Deque<WaitingRequest> requests = new ArrayDeque<>();
@@ -74,11 +73,8 @@ public final class EndpointQueue {
    */
   public boolean checkFull() {
     boolean isFull = pendingCount.get() >= maxPendingCount;
-    if (isFull) {
-      demand.recordArrival();
-      if (!hasRefused) {
-        hasRefused = true;
-      }
+    if (isFull && !hasRefused) {
+      hasRefused = true;
     }
     return isFull;
   }
@@ -90,7 +86,6 @@ public final class EndpointQueue {
 
   /** Starts or refuses an announced request, now or before {@code timeoutNs} has passed. */
   public void admitRequest(Request request, long arrivalNs, long timeoutNs) {
-    demand.recordArrival();
     if (requests.size() < MAX_WAITING_COUNT) {
       requests.addLast(new WaitingRequest(request, arrivalNs, timeoutNs));
       limit.recordDemand(slotCount + requests.size());
@@ -114,7 +109,6 @@ public final class EndpointQueue {
   void recordOutcome(Status status, long latencyNs, boolean isReported, long nowNs) {
     runningCount--;
     if (status == Status.OK) {
-      demand.recordSuccess();
       handlerQueue.recordSuccess(latencyNs);
       target.recordSuccess((double) latencyNs, isReported);
     } else if (status == Status.OUTCOME_UNKNOWN
@@ -130,7 +124,7 @@ public final class EndpointQueue {
   }
 
   void releaseSlot(long ageNs, boolean isReported, boolean isFinished, long nowNs) {
-    double targetNs = target.getValueNs(policy.isRecovering(nowNs), demand.hasLostGoodput(nowNs));
+    double targetNs = target.getValueNs(policy.isRecovering(nowNs));
     limit.recordSample((double) ageNs / targetNs, isReported, isFinished, slotCount--);
     lastReleaseNs = nowNs;
     lastSlotDurationNs = ageNs;
@@ -187,7 +181,6 @@ public final class EndpointQueue {
   }
 
   void tick(double minLimit, double reservedLimit, long elapsedNs, long nowNs) {
-    demand.tick(elapsedNs, nowNs);
     int demandCount = slotCount + requests.size();
     boolean isWarmingUp = policy.checkWarmingUp(controller.isCompilerBusy, nowNs);
     double warmUpLimit = isWarmingUp ? WARM_UP_LIMIT_FACTOR * minLimit : 0;

@@ -35,15 +35,6 @@ final class LatencyTarget {
   /** The lower envelope of the recent latency. */
   private double usualLatencyNs = MAX_DELAY_NS;
 
-  static final double LOCAL = Double.parseDouble(System.getProperty("study.local", "500")) * 1e6;
-  static final double CAP = Double.parseDouble(System.getProperty("study.maxdelay", "200")) * 1e6;
-  static final double REC = Double.parseDouble(System.getProperty("study.rec", "500")) * 1e6;
-  double getValueNs(boolean isRecovering, boolean isLocal) {
-    double d = Math.clamp(USUAL_LATENCY_MULTIPLIER * usualLatencyNs, MIN_DELAY_NS, CAP);
-    if (isRecovering) d = Math.max(d, REC);
-    if (isLocal) d = Math.max(d, LOCAL);
-    return Math.min(MAX_TARGET_NS, minLatencyNs + d);
-  }
   double getValueNs(boolean isRecovering) {
     double delayNs = isRecovering ? MAX_DELAY_NS : USUAL_LATENCY_MULTIPLIER * usualLatencyNs;
     return Math.min(MAX_TARGET_NS, minLatencyNs + Math.clamp(delayNs, MIN_DELAY_NS, MAX_DELAY_NS));

@@ -123,20 +123,6 @@ class CriticalityTest {
     assertThat(reads.getP99Ms()).isLessThan(100);
   }
 
-  @ParameterizedTest
-  @CsvSource({"2, 1.3", "2, 2", "6, 1.3", "6, 2", "40, 1.3", "40, 2", "40, 4"})
-  void study(int gatewayCount, double loadFactor) {
-    gateways = createGateways(gatewayCount);
-    offerMix(0.7, 10000);
-    offerMix(loadFactor, 4000);
-    String s = "STUDY " + gatewayCount + " " + loadFactor;
-    for (int i = 0; i < 24; i++) {
-    offerMix(loadFactor, 5000);
-    s += " " + reads.getP99Ms();
-    }
-    System.out.println(s);
-  }
-
   @Test
   void refusesNothingWhileAnEmptiedCacheRefills() {
     gateways.forEach(gateway -> gateway.recordResultCount(100_000));
