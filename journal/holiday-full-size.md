@@ -59,3 +59,21 @@ samples blamed the short lease alone; the number of holders showed up only when 
 
 The remaining budget of 396 core-hours does not allow the full size again. Both the simulation and one machine missed this collapse, so they cannot show whether the changes that answer it work. A fifth of the size first tries them on real hosts while there is time for
 repairs. Half of the size then asks the same three questions as above, with 50 leaders and 1,250 instances. The overlay now pauses one zone at 60% of the peak and another at the peak, so that a failure at the peak does not hide what works below it.
+
+## A fifth of the size
+
+The code of `8e2012ed`, 90 servers, 20 shards, 16 million rows, one run, 67 core-hours. All 19,310,425 replies were checked, with no violation, and 6 of 17 objectives were met. These hosts lost half as much to steal as the first run's.
+**The run has too few instances to show whether the collapse is cured,** its ramp was slower, and it does not separate the changes since the first run: the overrides' poll, narrow shard outages, the successor order, and critical work passing reads.
+
+| State | Errors | Read p50 / p99, ms | Lost checkout-seconds | Idle cores of a running host: 10% / median | The second run at a tenth |
+|---|--:|--:|--:|--:|---|
+| 72,000/s (60%) | 0.0005% | 10 / 183 | | 0.9 / 1.4 | 0.12%, 11 / 307 ms |
+| A zone is paused, from 10 s on | 16% | p99 2,130 | 2.0 | 0.4 / 0.8 | 21%, 8.1 checkout-seconds |
+| It has resumed | 2.1% | p99 383 | | | 6.9% |
+| 120,000/s (the peak) | 0.036% | 28 / 440 | | 0.7 / 1.0 | 0.098%, 29 / 514 ms |
+| A zone is paused at that rate | 61% | p99 4,948 | 6.8 | 0.2 / 0.6 | 56%, 10.7 checkout-seconds |
+
+The lost checkout-seconds are those of the objective's 20 s. The report's `cost` also counts the checkouts that were running at the fault, and gives 2.4 and 7.4.
+
+**Two zones cannot carry this peak on these machines.** With three zones, the hosts were already 74% occupied: 37% by the servers, 32% by the network and 6% by steal. Two zones would need 111% even with warm caches.
+After the resume, 7 of the zone's 30 gateways were still warming up 100 s later. During both pauses, the gateways' admission limits rose tenfold, and inner services refused up to 20,000 calls a second.
