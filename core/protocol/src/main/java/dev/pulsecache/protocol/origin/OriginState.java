@@ -21,6 +21,7 @@ public final class OriginState {
   private static final int MAX_CHANGED_KEY_COUNT = 1 << 16;
   private static final int BUCKET_MASK = (1 << 13) - 1;
   private static final int MAX_TERM_COUNT = 16;
+  private static final long UNKNOWN_SEQUENCE = Long.MIN_VALUE;
 
   /** The sequence numbers at which a term began, and of its last change. */
   private static final class Term {
@@ -101,16 +102,25 @@ public final class OriginState {
   }
 
   public boolean isUnchangedSince(StorePosition position, byte[] key) {
-    Term knownTerm = termsById.get(position.termId());
-    if (knownTerm == null) {
-      return false;
-    }
-    long knownSequence = knownTerm.startSequence + position.changeCount();
+    long knownSequence = findSequence(position);
     long hash = HASHER.hashBytesToLong(key);
-    // A position after the end of its term shows that the replicas were started from older copies.
-    return knownSequence <= knownTerm.endSequence
-        && knownSequence >= historyStart
+    return knownSequence >= historyStart
         && (sequencesByBucket[(int) hash & BUCKET_MASK] <= knownSequence
             || sequencesByKeyHash.get(hash) <= knownSequence);
+  }
+
+  /** Returns whether the history holds every change since {@code position}. */
+  public boolean coversPosition(StorePosition position) {
+    return findSequence(position) >= historyStart;
+  }
+
+  private long findSequence(StorePosition position) {
+    Term knownTerm = termsById.get(position.termId());
+    if (knownTerm == null) {
+      return UNKNOWN_SEQUENCE;
+    }
+    long knownSequence = knownTerm.startSequence + position.changeCount();
+    // A position after the end of its term shows that the replicas were started from older copies.
+    return knownSequence <= knownTerm.endSequence ? knownSequence : UNKNOWN_SEQUENCE;
   }
 }
