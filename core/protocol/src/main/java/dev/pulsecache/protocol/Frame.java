@@ -222,20 +222,6 @@ public sealed interface Frame {
   }
 
   /**
-   * Holder to origin: extend a closed link of an earlier term to the last lease of this link (R25).
-   *
-   * @param position that of the closed link's last lease
-   */
-  record Extend(long linkId, StorePosition position) implements Frame {}
-
-  /**
-   * Origin to holder: the answer to the oldest unanswered {@link Extend}.
-   *
-   * @param silenceNs a lower bound on the age of every write in the origin's log
-   */
-  record Extended(boolean isGranted, long silenceNs) implements Frame {}
-
-  /**
    * Either direction: the instance that can report the sender's exit (R24).
    *
    * @param processId names the sender's record in the {@code ExitRegistry} of its host

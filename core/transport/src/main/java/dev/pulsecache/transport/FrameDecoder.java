@@ -111,8 +111,6 @@ final class FrameDecoder {
       case FrameHeader.RETIRE -> new Frame.Retire(GrantIdCodec.readGrantIds(input));
       case FrameHeader.RECLAIM -> readReclaim(input);
       case FrameHeader.RECLAIMED -> new Frame.Reclaimed(GrantIdCodec.readGrantIds(input));
-      case FrameHeader.EXTEND -> new Frame.Extend(input.readLong(), readPosition(input));
-      case FrameHeader.EXTENDED -> new Frame.Extended(input.readBoolean(), input.readLong());
       default -> throw new WireFormatException("frame type " + type + " is unknown");
     };
   }

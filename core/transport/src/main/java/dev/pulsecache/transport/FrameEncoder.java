@@ -75,16 +75,6 @@ final class FrameEncoder {
       case Frame.EndLease _ -> output.writeInt(FrameHeader.encode(FrameHeader.END_LEASE, 0));
       case Frame.Reclaimed(long[] grantIds) ->
           writeBatch(output, FrameHeader.RECLAIMED, grantIds, null);
-      case Frame.Extend(long linkId, StorePosition position) -> {
-        int headerIndex = startFrame(output);
-        writePosition(output.writeLong(linkId), position);
-        finishFrame(output, headerIndex, FrameHeader.EXTEND);
-      }
-      case Frame.Extended(boolean isGranted, long silenceNs) ->
-          output
-              .writeInt(FrameHeader.encode(FrameHeader.EXTENDED, 1 + Long.BYTES))
-              .writeBoolean(isGranted)
-              .writeLong(silenceNs);
       case Frame.Ping _ -> output.writeInt(FrameHeader.encode(FrameHeader.PING, 0));
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
       case Frame.HolderPong(boolean hasCallers) ->

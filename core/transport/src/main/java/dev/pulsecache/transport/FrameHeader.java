@@ -31,8 +31,6 @@ final class FrameHeader {
   static final int CLUSTER_VERSION = 29;
   static final int SHARD_OUTAGE = 30;
   static final int CANCEL = 31;
-  static final int EXTEND = 32;
-  static final int EXTENDED = 33;
   static final int WITNESS = 40;
   static final int EXIT_QUERY = 41;
   static final int EXIT_NOTICE = 42;

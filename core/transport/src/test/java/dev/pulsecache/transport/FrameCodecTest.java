@@ -74,8 +74,6 @@ class FrameCodecTest {
           new Frame.SuspensionDone(-5, -8),
           new Frame.Fence(3, 16),
           new Frame.FenceAck(3, 16),
- new Frame.Extend(-7, new StorePosition(5, 300)),
- new Frame.Extended(true, 600_000_000),
           new Frame.Zone("zone-1"),
           new Frame.ShardOutage(Frame.ShardOutage.NONE),
           new Frame.Congestion(7, -3),

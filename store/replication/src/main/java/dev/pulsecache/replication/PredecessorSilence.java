@@ -5,8 +5,7 @@ import java.util.function.LongSupplier;
 /**
  * Bounds the time at which an earlier leader began its last successful leadership check. A majority
  * answered that check, and one of its members has voted for the present leader. So the check began
- * before the latest instant at which any voter followed or led. So did the proposal of every entry
- * that this replica has inherited. Confined to one thread.
+ * before the latest instant at which any voter followed or led. Confined to one thread.
  */
 public final class PredecessorSilence {
   private final LongSupplier monotonicNs;

@@ -118,8 +118,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * Returns, while this replica leads, a lower bound of the time since a leader of an earlier term
-   * began its last successful {@link #checkLeadership}, or proposed any entry of this log. It is a
-   * sum of intervals on the monotonic clocks of two members.
+   * began its last successful {@link #checkLeadership}. It is a sum of intervals on the monotonic
+   * clocks of two members.
    */
   default long getPredecessorSilenceNs() {
     return 0;

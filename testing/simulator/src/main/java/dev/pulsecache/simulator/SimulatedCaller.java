@@ -139,9 +139,6 @@ final class SimulatedCaller {
       cluster.coverage.incrementIf(frame instanceof Frame.Suspend, Path.SUSPEND_FRAME);
       cluster.coverage.incrementIf(frame instanceof Frame.Resume, Path.RESUME_FRAME);
       cluster.coverage.incrementIf(frame instanceof Frame.Ping, Path.PINGED_HOLDER);
-      if (frame instanceof Frame.Extended(boolean isGranted, _)) {
-        cluster.coverage.increment(isGranted ? Path.GRANTED_EXTENSION : Path.REFUSED_EXTENSION);
-      }
       link.receive(frame);
       return;
     }

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 final class SimulatedShard {
   private static final int REPLICA_COUNT = 3;
 
-  private record Proposal(long startNs, Runnable commitAction, Runnable onCommitted) {}
+  private record Proposal(Runnable commitAction, Runnable onCommitted) {}
 
   final List<StoreReplica> replicas = new ArrayList<>();
 
@@ -34,11 +34,8 @@ final class SimulatedShard {
   private int term;
   private int leaderIndex;
   private long stalledUntilNs;
-
-  /** The latest start of a leadership check that has succeeded, or of a committed proposal. */
-  private long lastContactNs;
-
-  private long predecessorContactNs;
+  private long lastCheckStartNs;
+  private long predecessorCheckStartNs;
 
   SimulatedShard(Cluster cluster, int shardIndex) {
     this.cluster = cluster;
@@ -68,13 +65,13 @@ final class SimulatedShard {
   void electLeader(long maxDetectionDelayNs) {
     for (int count = cluster.random.nextInt(proposals.size() + 1); count > 0; count--) {
       cluster.coverage.increment(Path.IN_DOUBT_PROPOSAL_COMMITTED);
-      commitProposal(proposals.remove());
+      proposals.remove().commitAction().run();
     }
     cluster.coverage.add(Path.IN_DOUBT_PROPOSAL_LOST, proposals.size());
     proposals.clear();
 
     int newTerm = ++term;
-    predecessorContactNs = lastContactNs;
+    predecessorCheckStartNs = lastCheckStartNs;
     StoreReplica formerLeader = getLeader();
     formerLeader.process.schedule(
         cluster.random.nextLong(maxDetectionDelayNs + 1), () -> formerLeader.observeTerm(newTerm));
@@ -122,20 +119,15 @@ final class SimulatedShard {
    */
   void submitProposal(int leaderTerm, Runnable commitAction, Runnable onCommitted) {
     if (isCurrentTerm(leaderTerm)) {
-      proposals.add(new Proposal(cluster.scheduler.getNowNs(), commitAction, onCommitted));
+      proposals.add(new Proposal(commitAction, onCommitted));
       contactQuorum(
           leaderTerm,
           () -> {
             Proposal proposal = proposals.remove();
-            commitProposal(proposal);
+            proposal.commitAction().run();
             proposal.onCommitted().run();
           });
     }
-  }
-
-  private void commitProposal(Proposal proposal) {
-    lastContactNs = Math.max(lastContactNs, proposal.startNs());
-    proposal.commitAction().run();
   }
 
   void checkLeadership(int leaderTerm, Runnable onConfirmed) {
@@ -143,14 +135,14 @@ final class SimulatedShard {
     contactQuorum(
         leaderTerm,
         () -> {
-          lastContactNs = Math.max(lastContactNs, startNs);
+          lastCheckStartNs = Math.max(lastCheckStartNs, startNs);
           onConfirmed.run();
         });
   }
 
   /** Returns the exact value, which is the greatest that a log may report. */
   long getPredecessorSilenceNs() {
-    return cluster.scheduler.getNowNs() - predecessorContactNs;
+    return cluster.scheduler.getNowNs() - predecessorCheckStartNs;
   }
 
   /** Runs {@code onAccepted} when a message reaches the quorum, if that is within the term. */

@@ -25,7 +25,6 @@ class SpinModelTest {
   private static final Path EXIT_MODEL = Path.of("src/test/spin/exit.pml");
   private static final Path RECOVERY_MODEL = Path.of("src/test/spin/recovery.pml");
   private static final Path GROUP_MODEL = Path.of("src/test/spin/groups.pml");
-  private static final Path EXTENSION_MODEL = Path.of("src/test/spin/extension.pml");
 
   @TempDir Path workingDirectory;
 
@@ -292,23 +291,6 @@ class SpinModelTest {
       })
   void weakenedGroupServesStaleValue(String clause) throws Exception {
     assertServesStaleValue(GROUP_MODEL, "-DWEAKEN_R22_" + clause);
-  }
-
-  @Test
-  void extensionModelHasNoCounterexample() throws Exception {
-    assertHasNoCounterexample(EXTENSION_MODEL, "-DMAX_TIME=3");
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
-  void longerExtensionModelHasNoCounterexample() throws Exception {
-    assertHasNoCounterexample(EXTENSION_MODEL, "-DMAX_TIME=4");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"PROPOSAL_AGE", "INHERITED", "BLOCKS", "WRITE_DELAY", "SILENCE", "RETIRED"})
-  void weakenedExtensionServesStaleValue(String clause) throws Exception {
-    assertServesStaleValue(EXTENSION_MODEL, "-DMAX_TIME=3 -DWEAKEN_R25_" + clause);
   }
 
   @Test

@@ -179,8 +179,6 @@ public final class GrantorLink extends ProtocolLink {
       }
       case Frame.EndLease _ -> isLeased = false;
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
-      case Frame.Extend extend when manager instanceof OriginManager origin ->
- send(origin.extendLease(extend, sentLimits.getNs(0)));
       case Frame.Witness announcement -> peerWitness = announcement;
       case Frame.Zone zone -> monitor.setZone(zone.name());
       case Frame.FenceAck ack -> fences.handleAck(ack);

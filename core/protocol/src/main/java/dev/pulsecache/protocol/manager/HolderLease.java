@@ -173,13 +173,6 @@ final class HolderLease {
     }
   }
 
-  /** R25: the time for which the link may lapse or announce an outage starts again. */
-  void applyExtension(long deadlineNs, long round) {
-    deadlines.raise(0, deadlineNs, round);
-    stateStartNs = manager.clock.getMonotonicNs();
-    outageEndNs = stateStartNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS;
-  }
-
   /** Returns whether the link is in R5's minimum. */
   boolean boundsLeaseLimits() {
     return acceptsDependents() || state == State.LEAVING;

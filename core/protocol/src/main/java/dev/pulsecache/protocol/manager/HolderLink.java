@@ -40,15 +40,12 @@ public final class HolderLink extends ProtocolLink {
 
   final Long2IntOpenHashMap entriesByGrantId = new Long2IntOpenHashMap();
 
-  boolean isRetired;
-
   private final CacheManager cache;
   private final Holder holder;
   private final LongArrayList pendingAcks = new LongArrayList();
   private final IntArrayList pendingResultCounts = new IntArrayList(0);
   private final LongArrayList pendingReleases = new LongArrayList();
   private final Queue<Consumer<long[]>> reclaimListeners = new ArrayDeque<>(0);
-  private final Queue<Consumer<Frame.Extended>> extensionListeners = new ArrayDeque<>(0);
   private final IdleTimer idleTimer;
   private @Nullable Migration migration;
   private boolean isMigrationRequested;
@@ -59,6 +56,7 @@ public final class HolderLink extends ProtocolLink {
   /** Null unless the grantor's witness has been asked, and has reported no exit yet (R24). */
   private @Nullable FrameSink witnessLink;
 
+  private boolean isRetired;
   private boolean hasSuspendedEntries;
   private int resumptionTaskCount;
 
@@ -315,8 +313,6 @@ public final class HolderLink extends ProtocolLink {
       case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
       case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->
           reclaimListeners.remove().accept(reclaimed.grantIds());
-      case Frame.Extended extended when !extensionListeners.isEmpty() ->
- extensionListeners.remove().accept(extended);
       case Frame.Lease renewal when HolderLease.isWellFormed(renewal) -> {
         lease.recordArrival(renewal, nowNs);
         // R5: a lease takes effect only after the invalidations and suspensions that precede it.
@@ -377,12 +373,6 @@ public final class HolderLink extends ProtocolLink {
    */
   void sendReclaim(Frame.Reclaim frame, Consumer<long[]> listener) {
     reclaimListeners.add(listener);
-    send(frame);
-  }
-
-  /** Like {@link #sendReclaim}. */
-  void sendExtend(Frame.Extend frame, Consumer<Frame.Extended> listener) {
-    extensionListeners.add(listener);
     send(frame);
   }
 
@@ -540,16 +530,13 @@ public final class HolderLink extends ProtocolLink {
 
   /** R18: retires a closed link when possible. Returns whether it has also left its group. */
   boolean tryRemove(long nowNs) {
-    if (isClosed && !isRetired && (entriesByGrantId.isEmpty() || hasLapsedForGood(nowNs))) {
+    if (isClosed
+        && !isRetired
+        && (entriesByGrantId.isEmpty() || nowNs >= lease.deadlines.getNs(0))) {
       isRetired = true;
       group.retireLink(this, nowNs);
     }
     return isRetired && entriesByGrantId.isEmpty() && group.links.remove(this);
-  }
-
-  private boolean hasLapsedForGood(long nowNs) {
-    return nowNs >= lease.deadlines.getNs(0)
-        && (migration == null || !migration.isExtensionPossible());
   }
 
   void tick(long nowNs) {

@@ -6,8 +6,6 @@ import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.StorePosition;
 import dev.pulsecache.protocol.origin.OriginLog;
 import dev.pulsecache.protocol.origin.OriginRecord;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -20,7 +18,7 @@ import java.util.Map;
  *
  * <p>A link is registered in the log before it is served a read. A new leader therefore knows every
  * link on which its predecessors may still be believed. It waits until the holders have retired all
- * of them, or else until the predecessors' leases and its own extensions of them (R25) have passed.
+ * of them, or else until the predecessors' leases have passed.
  *
  * <p>A leader with another value version would contradict those leases without any write. It logs
  * its version only after the same wait, so a successor repeats a wait that was interrupted.
@@ -28,12 +26,6 @@ import java.util.Map;
 final class LinkRegistry {
   /** Stands for the links of lost entries. No holder retires it. */
   private static final long UNKNOWN_LINK_ID = 0;
-
-  /**
-   * R25: no extension ends later after the start of a term, so that the writes that wait for it are
-   * well within the default request timeout.
-   */
-  private static final long MAX_EXTENSION_NS = 2_500_000_000L;
 
   private final Manager manager;
   private final OriginLog log;
@@ -45,11 +37,6 @@ final class LinkRegistry {
 
   /** No lease of an earlier term began after this time. */
   private final long startNs;
-
-  private final long maxExtensionEndNs;
-
-  /** By inherited link that is not retired, the end of its extension. */
-  private final Long2LongMap extensionEndsNs = new Long2LongOpenHashMap();
 
   private final List<Runnable> waitingWrites = new ArrayList<>();
   private final Map<GrantorLink, List<Runnable>> waitingReadsByLink = new HashMap<>();
@@ -80,7 +67,6 @@ final class LinkRegistry {
     // Members that have lost entries may also have forgotten a leadership check.
     long silenceNs = log.mayHaveLostEntries() ? 0 : log.getPredecessorSilenceNs();
     this.startNs = manager.clock.getMonotonicNs() - silenceNs;
-    this.maxExtensionEndNs = manager.clock.getMonotonicNs() + MAX_EXTENSION_NS;
   }
 
   private long addDrift(long durationNs) {
@@ -142,24 +128,7 @@ final class LinkRegistry {
     }
   }
 
-  long getPredecessorSilenceNs() {
-    return manager.clock.getMonotonicNs() - startNs;
-  }
-
-  /**
-   * R25: delays all writes until {@code endNs} or the retirement of {@code linkId}. Returns false if
-   * that is no inherited link, in which case a write may already have passed its barrier.
-   */
-  boolean tryExtendLink(long linkId, long endNs) {
-    if (!inheritedLinkIds.contains(linkId) || endNs > maxExtensionEndNs) {
-      return false;
-    }
-    extensionEndsNs.mergeLong(linkId, endNs, Math::max);
-    return true;
-  }
-
   void retireLink(long linkId) {
-    extensionEndsNs.remove(linkId);
     if (inheritedLinkIds.remove(linkId)) {
       removedLinkIds.add(linkId);
       if (hasPredecessorLapsed()) {
@@ -170,9 +139,7 @@ final class LinkRegistry {
   }
 
   void tick(long nowNs) {
-    extensionEndsNs.values().removeIf((long endNs) -> nowNs > endNs);
-    // While writes wait anyway, every link stays, so that a late holder can still extend its own.
-    while (!inheritedLinkIds.isEmpty() && nowNs - startNs > inheritedWaitNs && extensionEndsNs.isEmpty()) {
+    while (!inheritedLinkIds.isEmpty() && nowNs - startNs > inheritedWaitNs) {
       retireLink(inheritedLinkIds.firstLong());
     }
     commitChanges();

@@ -26,7 +26,6 @@ final class Migration {
   private final long startNs;
   private final CallResender resender;
   private final @Nullable KeyReclaimer reclaimer;
-  private final @Nullable LeaseExtender extender;
 
   /** If not null, when an open link gives up its remaining entries. */
   private @Nullable Long releaseNs;
@@ -42,7 +41,6 @@ final class Migration {
     this.resender = new CallResender(manager, link, this);
     this.reclaimer =
         link.group.leaderRead == null ? null : new KeyReclaimer(manager, link, this, resender);
-    this.extender = reclaimer == null ? null : new LeaseExtender(manager, link);
     this.isSecondRoundPending = reclaimer == null && link.acceptsEntries();
     manager.migrations.add(this);
     // Earlier invalidations name the entries by their present link.
@@ -88,18 +86,10 @@ final class Migration {
     return reclaimer == null && resender.isCalleeUnavailable();
   }
 
-  /** See {@link LeaseExtender#isExtensionPossible}. */
-  boolean isExtensionPossible() {
-    return extender != null && extender.isExtensionPossible();
-  }
-
   /** Takes the steps that are possible now. Returns whether the next slice can take more. */
   boolean advance() {
     if (!isStarted || isStopped) {
       return false;
-    }
-    if (extender != null) {
-      extender.advance();
     }
     if (reclaimer != null) {
       reclaimer.advance();

@@ -283,16 +283,6 @@ public final class OriginManager extends Manager {
         && (revokedKeys == null || !revokedKeys.test(key));
   }
 
-  /** R25: answers {@code frame}, whose sender has no lease beyond {@code leaseLimitNs}. */
-  Frame.Extended extendLease(Frame.Extend frame, long leaseLimitNs) {
-    boolean isGranted =
-        log.getState().coversPosition(frame.position())
-            && !unloggedBarriers.hasInheritedBarriers()
-            && registry.isValueVersionLogged()
-            && registry.tryExtendLink(frame.linkId(), leaseLimitNs);
-    return new Frame.Extended(isGranted, registry.getPredecessorSilenceNs());
-  }
-
   static CallKey toResultKey(byte[] key) {
     return new CallKey(KEY, key);
   }

@@ -26,7 +26,7 @@ public interface OriginLog {
 
   /**
    * Returns a lower bound on the time since an earlier leader began its last successful {@link
-   * #checkLeadership}, or proposed any entry of this log, on the monotonic clocks of any members.
+   * #checkLeadership}, on the monotonic clocks of any members.
    */
   default long getPredecessorSilenceNs() {
     return 0;

@@ -21,7 +21,6 @@ public final class OriginState {
   private static final int MAX_CHANGED_KEY_COUNT = 1 << 16;
   private static final int BUCKET_MASK = (1 << 13) - 1;
   private static final int MAX_TERM_COUNT = 16;
-  private static final long UNKNOWN_SEQUENCE = Long.MIN_VALUE;
 
   /** The sequence numbers at which a term began, and of its last change. */
   private static final class Term {
@@ -102,25 +101,16 @@ public final class OriginState {
   }
 
   public boolean isUnchangedSince(StorePosition position, byte[] key) {
-    long knownSequence = findSequence(position);
-    long hash = HASHER.hashBytesToLong(key);
-    return knownSequence >= historyStart
-        && (sequencesByBucket[(int) hash & BUCKET_MASK] <= knownSequence
-            || sequencesByKeyHash.get(hash) <= knownSequence);
-  }
-
-  /** Returns whether the history holds every change since {@code position}. */
-  public boolean coversPosition(StorePosition position) {
-    return findSequence(position) >= historyStart;
-  }
-
-  private long findSequence(StorePosition position) {
     Term knownTerm = termsById.get(position.termId());
     if (knownTerm == null) {
-      return UNKNOWN_SEQUENCE;
+      return false;
     }
     long knownSequence = knownTerm.startSequence + position.changeCount();
+    long hash = HASHER.hashBytesToLong(key);
     // A position after the end of its term shows that the replicas were started from older copies.
-    return knownSequence <= knownTerm.endSequence ? knownSequence : UNKNOWN_SEQUENCE;
+    return knownSequence <= knownTerm.endSequence
+        && knownSequence >= historyStart
+        && (sequencesByBucket[(int) hash & BUCKET_MASK] <= knownSequence
+            || sequencesByKeyHash.get(hash) <= knownSequence);
   }
 }

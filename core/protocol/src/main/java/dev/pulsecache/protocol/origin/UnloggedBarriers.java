@@ -9,14 +9,6 @@ public interface UnloggedBarriers {
     return false;
   }
 
-  /**
-   * Returns whether an earlier leader may have passed a barrier, or may still pass one, whose change
-   * needs no further entry in the log (R25).
-   */
-  default boolean hasInheritedBarriers() {
-    return false;
-  }
-
   /** Returns whether {@code key} may have a change that {@link OriginState} lacks. */
   default boolean mayHaveChangedKey(byte[] key) {
     return false;

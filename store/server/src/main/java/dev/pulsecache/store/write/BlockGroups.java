@@ -55,7 +55,6 @@ public final class BlockGroups implements UnloggedBarriers {
   private final Map<RowKey, OpenGroup> ownGroups = new HashMap<>();
   private final Map<RowKey, Integer> partitionsByForeignGroup = new HashMap<>();
   private final List<Runnable> deferredReclaims = new ArrayList<>();
-  private final boolean hasInheritedBlocks;
   private boolean defersReclaims;
 
   /** Call it before the term serves a read. */
@@ -71,7 +70,6 @@ public final class BlockGroups implements UnloggedBarriers {
                 addForeignGroup(row);
               }
             });
-    hasInheritedBlocks = rows.containsPrefix(ExternalBlocks.PREFIX);
     defersReclaims = !partitionsByForeignGroup.isEmpty();
   }
 
@@ -157,12 +155,6 @@ public final class BlockGroups implements UnloggedBarriers {
     return !partitionsByForeignGroup.isEmpty()
         && RowTable.hasPrefix(key, KEY_PREFIX)
         && partitionsByForeignGroup.containsValue(computePartition(key));
-  }
-
-  /** A closed group counts too: its former leader may still let one of its members commit. */
-  @Override
-  public boolean hasInheritedBarriers() {
-    return hasInheritedBlocks;
   }
 
   @Override
