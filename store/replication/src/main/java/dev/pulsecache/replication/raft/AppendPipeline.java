@@ -1,6 +1,5 @@
 package dev.pulsecache.replication.raft;
 
-import io.microraft.impl.state.FollowerState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import java.util.List;
@@ -28,22 +27,22 @@ final class AppendPipeline {
 
   /** Returns what to send in place of {@code request}, or null if it has nothing new. */
   @Nullable AppendEntriesRequest trimRequest(
-      AppendEntriesRequest request, FollowerState follower, boolean isHeartbeatDue) {
+      AppendEntriesRequest request, RaftCore.Follower follower, boolean isHeartbeatDue) {
     List<LogEntry> entries = request.getLogEntries();
     if (term != request.getTerm()) {
       term = request.getTerm();
       refusedMatchIndex = 0;
       forgetRequests();
     }
-    if (follower.matchIndex() <= refusedMatchIndex
-        || follower.matchIndex() != request.getPreviousLogIndex()
+    if (follower.getMatchIndex() <= refusedMatchIndex
+        || follower.getMatchIndex() != request.getPreviousLogIndex()
         || entries.size() > MAX_ENTRY_COUNT
         || RaftModels.countBytes(entries) > MAX_BYTES) {
       forgetRequests();
       // A request without a flow control number only announces a commit.
       return isHeartbeatDue || request.getFlowControlSequenceNumber() != 0 ? request : null;
     }
-    follower.resetRequestBackoff();
+    follower.endBackoff();
     int sentCount = (int) Math.max(0, sentIndex - request.getPreviousLogIndex());
     if (sentCount == entries.size()
         && sentQueryNumber == request.getQuerySequenceNumber()
@@ -56,8 +55,8 @@ final class AppendPipeline {
   }
 
   /** Ends the pipelining until the follower has accepted more entries. */
-  void recordRefusal(FollowerState follower) {
-    refusedMatchIndex = follower.matchIndex();
+  void recordRefusal(RaftCore.Follower follower) {
+    refusedMatchIndex = follower.getMatchIndex();
     forgetRequests();
   }
 

@@ -4,12 +4,7 @@ import dev.pulsecache.replication.CandidateOrder;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.network.PeerNetwork;
-import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
-import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -26,11 +21,8 @@ import org.slf4j.LoggerFactory;
 final class ElectionTrigger {
   private static final Logger logger = LoggerFactory.getLogger(ElectionTrigger.class);
 
-  /** A response with it restarts MicroRaft's timeout, and acknowledges nothing. */
-  private static final long UNUSED_SEQUENCE_NUMBER = -1;
-
   private final String localId;
-  private final Supplier<RaftNodeImpl> node;
+  private final Supplier<RaftCore> core;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final PeerNetwork network;
@@ -39,14 +31,14 @@ final class ElectionTrigger {
 
   ElectionTrigger(
       String localId,
-      Supplier<RaftNodeImpl> node,
+      Supplier<RaftCore> core,
       TaskRunner runner,
       RaftScheduler scheduler,
       PeerNetwork network,
       ElectionPolicy policy,
       CandidateOrder candidates) {
     this.localId = localId;
-    this.node = node;
+    this.core = core;
     this.runner = runner;
     this.scheduler = scheduler;
     this.network = network;
@@ -69,33 +61,29 @@ final class ElectionTrigger {
 
   void handleTick() {
     candidates.advanceTick();
-    RaftNodeImpl raft = node.get();
-    LeaderState leader = raft.state().leaderState();
-    if (leader != null && policy.shouldStepDown()) {
-      raft.toFollower(raft.state().term());
-    } else if (leader != null) {
-      for (FollowerState follower : leader.getFollowerStates().values()) {
-        follower.responseReceived(UNUSED_SEQUENCE_NUMBER, raft.getClock().millis());
-      }
+    RaftCore raft = core.get();
+    if (raft.isLeader() && policy.shouldStepDown()) {
+      raft.becomeFollower(raft.getTerm());
+    } else if (raft.isLeader()) {
+      raft.recordFollowerHeartbeats();
     } else if (policy.isLeaderSilent()) {
       logger.info("{} asks for an election: the leader is silent", localId);
       requestPreVotes();
-    } else if (raft.getLeaderEndpoint() != null) {
-      raft.leaderHeartbeatReceived();
+    } else if (raft.getLeaderId() != null) {
+      raft.recordLeaderHeartbeat();
       if (policy.isLeaderSlow()) {
         candidates.recordLeaderFailure();
-        raft.preCandidate();
+        raft.sendPreVoteRequests();
       }
     }
   }
 
   /** Starts an election that the leader does not prevent, as at the end of a transfer. */
   void forceElection() {
-    RaftNodeImpl raft = node.get();
-    if (raft.state().role() == RaftRole.FOLLOWER) {
+    RaftCore raft = core.get();
+    if (raft.getRole() == RaftRole.FOLLOWER) {
       logger.warn("{} starts an election: the leader's link address is unreachable", localId);
-      raft.leader(null);
-      raft.toCandidate(/* sticky= */ false);
+      raft.forceElection();
     }
   }
 
@@ -122,20 +110,20 @@ final class ElectionTrigger {
       }
       return !tryPreempt(request);
     }
-    RaftNodeImpl raft = node.get();
+    RaftCore raft = core.get();
     if (message instanceof PreVoteResponse response
         && response.isGranted()
         && policy.isLeaderSlow()) {
-      raft.leader(null);
+      raft.forgetLeader();
     } else if (message instanceof PreVoteResponse
-        && raft.getLeaderEndpoint() == null
-        && message.getTerm() > raft.state().term() + 1) {
+        && raft.getLeaderId() == null
+        && message.getTerm() > raft.getTerm() + 1) {
       // MicroRaft would repeat its outdated request forever, although it may have the only full
       // log.
-      raft.toFollower(message.getTerm());
+      raft.becomeFollower(message.getTerm());
       raft.runPreVote();
       return false;
-    } else if (message instanceof VoteRequest && raft.state().role() != RaftRole.LEADER) {
+    } else if (message instanceof VoteRequest && raft.getRole() != RaftRole.LEADER) {
       // The candidate's term ends the leader's in any case, so a refusal only prolongs the
       // election.
       scheduler.expireHeartbeatTimeout();
@@ -145,32 +133,31 @@ final class ElectionTrigger {
 
   /** Returns whether {@code request} must be dropped. See {@link CandidateOrder}. */
   private boolean tryPreempt(PreVoteRequest request) {
-    RaftNodeImpl raft = node.get();
-    if (raft.state().preCandidateState() == null) {
+    RaftCore raft = core.get();
+    if (!raft.isPreCandidate()) {
       return false;
     }
-    BaseLogEntry lastEntry = raft.state().log().lastLogOrSnapshotEntry();
-    var local = new LogPosition(lastEntry.getTerm(), lastEntry.getIndex());
+    LogPosition local = raft.getLog().getLastPosition();
     var remote = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     boolean hasPriority =
         candidates.shouldPreempt(local, MemberEndpoint.getIdOf(request.getSender()), remote);
     if (hasPriority) {
-      raft.preCandidate();
+      raft.sendPreVoteRequests();
     }
     return hasPriority;
   }
 
   private void requestPreVotes() {
-    RaftNodeImpl raft = node.get();
-    if (raft.getStatus() != RaftNodeStatus.INITIAL && raft.state().role() == RaftRole.FOLLOWER) {
+    RaftCore raft = core.get();
+    if (raft.hasStarted() && raft.getRole() == RaftRole.FOLLOWER) {
       candidates.recordLeaderFailure();
       scheduler.expireHeartbeatTimeout();
-      raft.leader(null);
+      raft.forgetLeader();
       raft.runPreVote();
     }
   }
 
   private boolean isLeader(String id) {
-    return new MemberEndpoint(id).equals(node.get().getLeaderEndpoint());
+    return id.equals(core.get().getLeaderId());
   }
 }

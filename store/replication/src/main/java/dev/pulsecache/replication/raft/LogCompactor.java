@@ -6,9 +6,7 @@ import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.SnapshotFile;
-import io.microraft.impl.log.RaftLog;
 import io.microraft.model.log.LogEntry;
-import io.microraft.model.log.SnapshotChunk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +67,10 @@ final class LogCompactor {
    * placeholder first, so that it does not. Its own truncation keeps a fixed number of entries, and
    * would extend the log back over entries that are already gone.
    */
-  void setPlaceholderIfDue(RaftLog log, LogPosition applied) {
+  void setPlaceholderIfDue(RaftCore.Log log, LogPosition applied) {
     int interval = getPlaceholderInterval();
     if (applied.index() % interval == 0) {
-      long minTruncationIndex =
-          applied.index() - RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(interval);
+      long minTruncationIndex = applied.index() - RaftCore.Log.getMaxRetainedEntryCount(interval);
       log.setSnapshot(
           models.createPlaceholderEntry(applied),
           Math.max(minTruncationIndex, findTruncationIndex(log, applied.index())));
@@ -102,25 +99,21 @@ final class LogCompactor {
   }
 
   /** Starts a snapshot if one is due. The state machine must be at {@code lastApplied}. */
-  void compactIfDue(RaftLog log, LogPosition lastApplied) {
+  void compactIfDue(RaftCore.Log log, LogPosition lastApplied) {
     SnapshotFile snapshot = storage.getSnapshot();
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
     long limitBytes = Math.max(thresholdBytes, snapshot == null ? 0 : snapshot.sizeBytes() / 2);
     boolean due =
         (appliedBytes >= limitBytes && catchUpIndex == NO_FOLLOWER)
             || appliedBytes >= getMaxBytesBeforeSnapshot()
-            || snapshotIndex < log.snapshotIndex()
+            || snapshotIndex < log.getSnapshotIndex()
             || (damagedSnapshot != null && damagedSnapshot.index() == snapshotIndex);
     if (saving || !due || lastApplied.index() <= snapshotIndex) {
       return;
     }
     saving = true;
     appliedBytes = 0;
-    long lastIndex = log.lastLogOrSnapshotIndex();
-    List<LogEntry> laterEntries =
-        lastApplied.index() < lastIndex
-            ? log.getLogEntriesBetween(lastApplied.index() + 1, lastIndex)
-            : List.of();
+    List<LogEntry> laterEntries = log.listEntriesAfter(lastApplied.index());
     StateMachine.Snapshot view = stateMachine.captureSnapshot();
     storage.saveSnapshotInBackground(
         view,
@@ -133,26 +126,22 @@ final class LogCompactor {
         });
   }
 
-  private void truncateLog(RaftLog log, SnapshotFile snapshot) {
-    if (snapshot.index() > log.snapshotIndex()) {
+  private void truncateLog(RaftCore.Log log, SnapshotFile snapshot) {
+    if (snapshot.index() > log.getSnapshotIndex()) {
       long truncationIndex = retainCatchUpEntries(log, findTruncationIndex(log, snapshot.index()));
       log.setSnapshot(models.createSnapshotEntry(snapshot), truncationIndex);
-    } else if (snapshot.index() == log.snapshotIndex()
-        && snapshot.getChunkCount() != log.snapshotEntry().getSnapshotChunkCount()) {
-      // MicroRaft refuses a second snapshot at the index of a placeholder.
-      @SuppressWarnings("unchecked")
-      var chunks = (List<SnapshotChunk>) log.snapshotEntry().getOperation();
-      chunks.clear();
-      chunks.addAll(models.createChunks(snapshot));
+    } else if (snapshot.index() == log.getSnapshotIndex()
+        && snapshot.getChunkCount() != log.getSnapshotChunkCount()) {
+      log.replaceSnapshotChunks(models.createChunks(snapshot));
     }
   }
 
   /** Retains some entries, so that a follower that is slightly behind needs no snapshot. */
-  private long findTruncationIndex(RaftLog log, long snapshotIndex) {
+  private long findTruncationIndex(RaftCore.Log log, long snapshotIndex) {
     long index = snapshotIndex;
     long retainedBytes = 0;
-    while (retainedBytes < thresholdBytes / 4 && log.containsLogEntry(index)) {
-      retainedBytes += getHeapBytes(RaftModels.getData(log.getLogEntry(index--)));
+    while (retainedBytes < thresholdBytes / 4 && log.containsEntry(index)) {
+      retainedBytes += getHeapBytes(RaftModels.getData(log.getEntry(index--)));
     }
     return index;
   }
@@ -161,13 +150,13 @@ final class LogCompactor {
    * Returns {@code truncationIndex}, lowered to keep the entries from {@link #catchUpIndex} if they
    * fit. They then count toward the next snapshot.
    */
-  private long retainCatchUpEntries(RaftLog log, long truncationIndex) {
-    if (catchUpIndex > truncationIndex || !log.containsLogEntry(catchUpIndex)) {
+  private long retainCatchUpEntries(RaftCore.Log log, long truncationIndex) {
+    if (catchUpIndex > truncationIndex || !log.containsEntry(catchUpIndex)) {
       return truncationIndex;
     }
     long totalBytes = appliedBytes;
     for (long index = catchUpIndex; index <= truncationIndex; index++) {
-      totalBytes += getHeapBytes(RaftModels.getData(log.getLogEntry(index)));
+      totalBytes += getHeapBytes(RaftModels.getData(log.getEntry(index)));
     }
     if (totalBytes >= getMaxBytesBeforeSnapshot()) {
       return truncationIndex;

@@ -1,8 +1,6 @@
 package dev.pulsecache.replication.raft;
 
 import dev.pulsecache.replication.LogPosition;
-import io.microraft.impl.log.RaftLog;
-import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -24,19 +22,17 @@ record LogTail(LogPosition base, List<Long> fingerprints) {
   /** Exceeds the number of entries that can be uncommitted, and so be in one log only. */
   private static final int MAX_ENTRY_COUNT = 2 * RaftReplica.MAX_UNCOMMITTED_ENTRY_COUNT;
 
-  static LogTail readFrom(RaftLog log) {
-    long lastIndex = log.lastLogOrSnapshotIndex();
-    long baseIndex = Math.max(log.snapshotIndex(), lastIndex - MAX_ENTRY_COUNT);
-    BaseLogEntry base =
-        baseIndex == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(baseIndex);
+  static LogTail readFrom(RaftCore.Log log) {
+    long lastIndex = log.getLastIndex();
+    long baseIndex = Math.max(log.getSnapshotIndex(), lastIndex - MAX_ENTRY_COUNT);
     List<Long> fingerprints = new ArrayList<>();
     for (long index = baseIndex + 1; index <= lastIndex; index++) {
-      LogEntry entry = log.getLogEntry(index);
+      LogEntry entry = log.getEntry(index);
       var checksum = new CRC32C();
       checksum.update(RaftModels.getData(entry));
       fingerprints.add((long) entry.getTerm() << Integer.SIZE | checksum.getValue());
     }
-    return new LogTail(new LogPosition(base.getTerm(), baseIndex), fingerprints);
+    return new LogTail(log.getPosition(baseIndex), fingerprints);
   }
 
   /**

@@ -6,7 +6,6 @@ import dev.pulsecache.replication.disk.SnapshotFile;
 import dev.pulsecache.replication.disk.StoredState;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
-import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -20,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** Builds MicroRaft's model objects for one group. The operation of a log entry is its bytes. */
 final class RaftModels {
-  static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+  static final RaftModelFactory FACTORY = RaftCore.createModelFactory();
 
   /** MicroRaft keeps a snapshot's chunks in memory, so they carry no bytes; the file has them. */
   static final Object CHUNK_PLACEHOLDER = "chunk";

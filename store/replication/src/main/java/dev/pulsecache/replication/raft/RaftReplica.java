@@ -13,23 +13,16 @@ import dev.pulsecache.replication.disk.StoredState;
 import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
-import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
-import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
-import io.microraft.impl.statemachine.NoOp;
 import io.microraft.report.RaftNodeReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +64,7 @@ public final class RaftReplica implements ReplicatedLog {
   private final Queue<Proposal> proposals = new ArrayDeque<>();
 
   /** Replaced only before it has started. */
-  private volatile RaftNodeImpl node;
+  private volatile RaftCore core;
 
   private boolean wasLeader;
   private boolean syncing;
@@ -107,7 +100,7 @@ public final class RaftReplica implements ReplicatedLog {
     scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
     storage = new RaftStorage(directory, state, syncRecord, runner);
     compactor = new LogCompactor(stateMachine, storage, models, settings);
-    driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
+    driver = new StateMachineDriver(stateMachine, this::getCore, runner, storage, compactor);
     policy = new ElectionPolicy(directory.getPeerIds(), settings.leaseDuration());
     transport =
         new RaftTransport(
@@ -116,7 +109,7 @@ public final class RaftReplica implements ReplicatedLog {
             channelFactory,
             directory,
             models,
-            this::getNode,
+            this::getCore,
             runner,
             scheduler,
             storage,
@@ -124,15 +117,15 @@ public final class RaftReplica implements ReplicatedLog {
             policy,
             this::resetData,
             stateMachine::onClusterVersionRaised);
-    node = createNode(state);
+    core = createCore(state);
   }
 
   private void resetData() throws IOException {
     storage.resetState();
-    node = createNode(StoredState.EMPTY);
+    core = createCore(StoredState.EMPTY);
   }
 
-  private RaftNodeImpl createNode(StoredState state) {
+  private RaftCore createCore(StoredState state) {
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -144,7 +137,7 @@ public final class RaftReplica implements ReplicatedLog {
             .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRY_COUNT + state.entries().size())
             .setTransferSnapshotsFromFollowersEnabled(false)
             .build();
-    return (RaftNodeImpl)
+    return new RaftCore(
         RaftNode.newBuilder()
             .setGroupId(settings.groupId())
             .setRestoredState(models.createRestoredState(state))
@@ -155,7 +148,7 @@ public final class RaftReplica implements ReplicatedLog {
             .setStateMachine(driver)
             .setTransport(transport)
             .setRaftNodeReportListener(this::handleReport)
-            .build();
+            .build());
   }
 
   /** Implements {@link ReplicatedLog#open}. */
@@ -165,6 +158,7 @@ public final class RaftReplica implements ReplicatedLog {
       ChannelFactory channelFactory,
       StateMachine stateMachine)
       throws IOException {
+    RaftCore.checkLibraryVersion();
     var directory =
         new DataDirectory(
             settings.dataDirectory(),
@@ -227,10 +221,7 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public CompletableFuture<Long> checkLeadership() {
     return callAsLeader(
-        () ->
-            node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
-        () -> (long) node.state().term(),
-        _ -> createNotLeaderException());
+        () -> core.checkLeadership(), () -> (long) core.getTerm(), _ -> createNotLeaderException());
   }
 
   @Override
@@ -239,8 +230,8 @@ public final class RaftReplica implements ReplicatedLog {
         () ->
             runner.runTask(
                 () -> {
-                  if (node.state().leaderState() != null && node.state().term() == term) {
-                    node.toFollower(node.state().term());
+                  if (core.isLeader() && core.getTerm() == term) {
+                    core.becomeFollower(core.getTerm());
                   }
                 }));
   }
@@ -248,7 +239,9 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(String memberId) {
     return callAsLeader(
-        () -> node.transferLeadership(new MemberEndpoint(memberId)), () -> null, cause -> cause);
+        () -> core.getNode().transferLeadership(new MemberEndpoint(memberId)),
+        () -> null,
+        cause -> cause);
   }
 
   @Override
@@ -258,12 +251,9 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public List<String> getReadyFollowerIds() {
-    LeaderState leader = node.state().leaderState();
-    return driver.getLeadershipTerm() == 0 || leader == null
+    return driver.getLeadershipTerm() == 0
         ? List.of()
-        : directory.getPeerIds().stream()
-            .filter(id -> isFollowerReady(leader, new MemberEndpoint(id)))
-            .toList();
+        : directory.getPeerIds().stream().filter(this::isFollowerReady).toList();
   }
 
   @Override
@@ -315,8 +305,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public @Nullable String getLeaderId() {
-    RaftEndpoint leader = node.getLeaderEndpoint();
-    return leader == null || termination.isDone() ? null : MemberEndpoint.getIdOf(leader);
+    return termination.isDone() ? null : core.getLeaderId();
   }
 
   @Override
@@ -350,7 +339,7 @@ public final class RaftReplica implements ReplicatedLog {
         && hasQuorum
         && getLeaderId() != null
         && (transport.isCaughtUp() || settings.localId().equals(getLeaderId()))
-        && driver.getLastApplied().term() == node.getTerm().getTerm();
+        && driver.getLastApplied().term() == core.getNode().getTerm().getTerm();
   }
 
   @Override
@@ -381,8 +370,8 @@ public final class RaftReplica implements ReplicatedLog {
     }
   }
 
-  private RaftNodeImpl getNode() {
-    return node;
+  private RaftCore getCore() {
+    return core;
   }
 
   private void start() throws IOException {
@@ -411,10 +400,10 @@ public final class RaftReplica implements ReplicatedLog {
 
   private void handleTick() throws IOException {
     compactor.setCatchUpIndex(transport.findCatchUpIndex(commitIndexAtTick));
-    commitIndexAtTick = node.state().commitIndex();
+    commitIndexAtTick = core.getCommitIndex();
     transport.handleTick();
     hasQuorum = policy.hasQuorum();
-    compactor.compactIfDue(node.state().log(), driver.getLastApplied());
+    compactor.compactIfDue(core.getLog(), driver.getLastApplied());
     admitProposals();
     if (syncing && ++syncTickCount >= MAX_SYNC_TICKS) {
       handOverFromStalledDisk();
@@ -448,11 +437,11 @@ public final class RaftReplica implements ReplicatedLog {
       Proposal proposal = proposals.element();
       if (proposal.term != driver.getLeadershipTerm()) {
         proposals.remove().result.completeExceptionally(createNotLeaderException());
-      } else if (compactor.isFull(proposal.data.length)
-          || !node.canReplicateNewOperation(proposal.data)) {
+      } else if (compactor.isFull(proposal.data.length) || !core.canReplicate(proposal.data)) {
         return;
       } else {
-        node.replicate(proposals.remove().data)
+        core.getNode()
+            .replicate(proposals.remove().data)
             .whenComplete((_, cause) -> finishProposal(proposal, cause));
       }
     }
@@ -478,8 +467,8 @@ public final class RaftReplica implements ReplicatedLog {
       transport.getSilence().recordContact();
     }
     wasLeader = report.getRole() == RaftRole.LEADER;
-    policy.recordLeader(getLeaderId(), node.state().term());
-    if (node.getLeaderEndpoint() != null) {
+    policy.recordLeader(getLeaderId(), core.getTerm());
+    if (core.getLeaderId() != null) {
       scheduler.resetElectionTimeout(policy.getTimeoutFactor());
     }
     driver.reportLostLeadership();
@@ -524,33 +513,26 @@ public final class RaftReplica implements ReplicatedLog {
 
   /** Syncs the leader's log in parallel with the followers', and then counts it in the quorum. */
   private void syncLeaderLog() {
-    LeaderState leader = node.state().leaderState();
-    if (syncing || leader == null) {
-      return;
-    }
-    leader.flushTaskSubmitted(false);
-    long lastIndex = node.state().log().lastLogOrSnapshotIndex();
-    if (lastIndex > leader.flushedLogIndex()) {
+    Runnable onSynced = syncing ? null : core.beginLeaderSync();
+    if (onSynced != null) {
       syncing = true;
       syncTickCount = 0;
       storage.syncInBackground(
           () -> {
             syncing = false;
-            if (leader.equals(node.state().leaderState())) {
-              leader.flushedLogIndex(lastIndex);
-              node.tryAdvanceCommitIndex();
-            }
+            onSynced.run();
             syncLeaderLog();
           });
     }
   }
 
-  private boolean isFollowerReady(LeaderState leader, MemberEndpoint endpoint) {
-    FollowerState follower = leader.getFollowerState(endpoint);
-    return transport.isReachable(endpoint)
-        && !transport.getCandidates().isTransferRefusedBy(endpoint.id())
-        && policy.isResponsive(MemberEndpoint.getIdOf(endpoint))
-        && follower.matchIndex() >= Math.max(1, commitIndexAtTick);
+  private boolean isFollowerReady(String peerId) {
+    RaftCore.Follower follower = core.findFollower(peerId);
+    return follower != null
+        && transport.isReachable(new MemberEndpoint(peerId))
+        && !transport.getCandidates().isTransferRefusedBy(peerId)
+        && policy.isResponsive(peerId)
+        && follower.getMatchIndex() >= Math.max(1, commitIndexAtTick);
   }
 
   private NotLeaderException createNotLeaderException() {

@@ -3,8 +3,6 @@ package dev.pulsecache.replication.raft;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.FlushTask;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,7 +78,7 @@ final class RaftScheduler implements RaftNodeExecutor {
 
   @Override
   public void submit(Runnable task) {
-    loop.executeBeforeFlush(() -> execute(task instanceof FlushTask ? leaderSync : task));
+    loop.executeBeforeFlush(() -> execute(RaftCore.isFlushTask(task) ? leaderSync : task));
   }
 
   @Override
@@ -89,7 +87,7 @@ final class RaftScheduler implements RaftNodeExecutor {
         unit.toMillis(delay)
             / 1000.0
             * ThreadLocalRandom.current().nextDouble(1, MAX_JITTER_FACTOR);
-    if (task instanceof LeaderElectionTimeoutTask) {
+    if (RaftCore.isElectionTimeoutTask(task)) {
       // Without backoff, no election would finish on a slow disk or network.
       delayTicks *= electionTimeoutFactor;
       electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);

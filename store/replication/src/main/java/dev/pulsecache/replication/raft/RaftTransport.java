@@ -13,11 +13,7 @@ import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.RaftEndpoint;
-import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -58,7 +54,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     boolean isCatchingUp;
   }
 
-  private final Supplier<RaftNodeImpl> node;
+  private final Supplier<RaftCore> core;
   private final DataDirectory directory;
   private final Consumer<ClusterVersion> versionListener;
   private final TaskRunner runner;
@@ -83,7 +79,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       ChannelFactory channelFactory,
       DataDirectory directory,
       RaftModels models,
-      Supplier<RaftNodeImpl> node,
+      Supplier<RaftCore> core,
       TaskRunner runner,
       RaftScheduler scheduler,
       RaftStorage storage,
@@ -92,7 +88,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       TaskRunner.Task dataReset,
       Consumer<ClusterVersion> versionListener)
       throws IOException {
-    this.node = node;
+    this.core = core;
     this.directory = directory;
     this.versionListener = versionListener;
     this.runner = runner;
@@ -105,7 +101,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     gate =
         new RecoveryGate(
             settings,
-            node,
+            core,
             directory,
             storage,
             this::sendMessage,
@@ -115,7 +111,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             dataReset);
     localId = settings.localId();
     candidates = new CandidateOrder(settings);
-    elections = new ElectionTrigger(localId, node, runner, scheduler, network, policy, candidates);
+    elections = new ElectionTrigger(localId, core, runner, scheduler, network, policy, candidates);
     this.models = models;
     directory.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
   }
@@ -124,14 +120,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private void addVoter(String peerId) {
     sendStates.put(peerId, new SendState());
     policy.addPeer(peerId);
-    RaftNodeImpl raft = node.get();
-    var _ = raft.state().installGroupMembers(models.getMembersView());
-    LeaderState leader = raft.state().leaderState();
-    if (leader != null) {
-      leader.add(new MemberEndpoint(peerId), getLastLogIndex(), raft.getClock().millis());
-    } else if (raft.state().role() == RaftRole.CANDIDATE) {
-      raft.toFollower(raft.state().term()); // Its election counts the smaller majority.
-    }
+    core.get().addVoter(peerId, models.getMembersView());
   }
 
   PeerNetwork getNetwork() {
@@ -168,12 +157,12 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   long findCatchUpIndex(long commitIndex) {
     long index = LogCompactor.NO_FOLLOWER;
     for (String peerId : sendStates.keySet()) {
-      FollowerState follower = findFollower(new MemberEndpoint(peerId));
+      RaftCore.Follower follower = core.get().findFollower(peerId);
       SendState sent = getSendState(peerId);
-      if (follower == null || follower.matchIndex() >= commitIndex) {
+      if (follower == null || follower.getMatchIndex() >= commitIndex) {
         sent.isCatchingUp = false;
       } else if (sent.isCatchingUp) {
-        index = Math.min(index, follower.matchIndex());
+        index = Math.min(index, follower.getMatchIndex());
       }
     }
     return index;
@@ -183,7 +172,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     network.connectPeers();
     gate.handleTick();
     var ping = new PeerMessage.Ping(policy.advanceTick());
-    if (node.get().state().leaderState() == null) {
+    if (!core.get().isLeader()) {
       lag.recordPing(ping.tick());
     } else {
       lag.recordLeadership();
@@ -200,14 +189,13 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
    * a busy event loop that outlasts the follower's timeout.
    */
   private void sendOverdueRequest(String peerId) {
-    var peer = new MemberEndpoint(peerId);
-    FollowerState follower = findFollower(peer);
+    RaftCore.Follower follower = core.get().findFollower(peerId);
     if (follower != null
         && network.isWritable(peerId)
         && scheduler.getTickCount() - getSendState(peerId).requestTick
             >= MAX_REQUEST_INTERVAL_TICKS) {
-      follower.resetRequestBackoff();
-      node.get().sendAppendEntriesRequest(peer);
+      follower.endBackoff();
+      follower.sendAppendRequest();
     }
   }
 
@@ -308,12 +296,12 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   /** Until its node has started, a replica is part of no majority. */
   private void answerPing(String peerId, long tick) {
-    if (node.get().getStatus() != RaftNodeStatus.INITIAL) {
+    if (core.get().hasStarted()) {
       sendMessage(
           peerId,
           new PeerMessage.Pong(
               tick,
-              node.get().state().commitIndex(),
+              core.get().getCommitIndex(),
               storage.getSyncedIndex(),
               candidates.isTransferRefusedBy(localId)));
     }
@@ -323,7 +311,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     policy.recordPong(peerId, pong.tick());
     candidates.setTransferRefused(peerId, pong.refusesTransfer());
     storage.recordPeerIndex(peerId, Math.min(pong.commitIndex(), pong.syncedIndex()));
-    if (new MemberEndpoint(peerId).equals(node.get().getLeaderEndpoint())) {
+    if (peerId.equals(core.get().getLeaderId())) {
       lag.recordLeaderPong(pong.tick(), pong.commitIndex());
       lag.recordLastIndex(getLastLogIndex());
     }
@@ -331,43 +319,44 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   private void handleRaftMessage(PeerMessage.Raft envelope) throws IOException {
     RaftMessage message = envelope.message();
+    String senderId = MemberEndpoint.getIdOf(message.getSender());
     long senderLastIndex = envelope.lastLogIndex();
-    policy.recordMessage(MemberEndpoint.getIdOf(message.getSender()));
+    policy.recordMessage(senderId);
     if (!gate.isAllowed(message) || (gate.isRecovered() && !elections.admitMessage(message))) {
       return;
     }
-    RaftNodeImpl raft = node.get();
+    RaftCore raft = core.get();
     boolean isFromLeader =
         message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest;
-    if (isFromLeader && message.getTerm() >= raft.state().term()) {
+    if (isFromLeader && message.getTerm() >= raft.getTerm()) {
       silence.recordContact();
     } else if (message instanceof VoteResponse vote
         && vote.isGranted()
-        && raft.state().role() == RaftRole.CANDIDATE) {
+        && raft.getRole() == RaftRole.CANDIDATE) {
       silence.recordVote(envelope.silenceNs());
     }
-    FollowerState follower =
-        message.getTerm() == raft.state().term() ? findFollower(message.getSender()) : null;
+    RaftCore.Follower follower =
+        message.getTerm() == raft.getTerm() ? raft.findFollower(senderId) : null;
     if (follower != null && message instanceof AppendEntriesFailureResponse) {
-      getSendState(MemberEndpoint.getIdOf(message.getSender())).pipeline.recordRefusal(follower);
+      getSendState(senderId).pipeline.recordRefusal(follower);
     }
     if (follower != null && message instanceof InstallSnapshotResponse response) {
       handleChunkRequest(follower, response);
     } else if (follower != null
         && message instanceof AppendEntriesFailureResponse
-        && senderLastIndex + 1 < follower.nextIndex()) {
+        && senderLastIndex + 1 < follower.getNextIndex()) {
       // MicroRaft would search for the end of the follower's log one round trip per entry.
-      follower.nextIndex(senderLastIndex + 1);
-      follower.resetRequestBackoff();
-      raft.sendAppendEntriesRequest(message.getSender());
+      follower.setNextIndex(senderLastIndex + 1);
+      follower.endBackoff();
+      follower.sendAppendRequest();
     } else if (message instanceof AppendEntriesRequest request
         && compactor.isFull(RaftModels.countBytes(request.getLogEntries()))) {
-      raft.handle(RaftModels.createHeartbeat(request));
+      raft.getNode().handle(RaftModels.createHeartbeat(request));
     } else {
-      raft.handle(message);
+      raft.getNode().handle(message);
     }
     if (isFromLeader) {
-      elections.recordHeartbeat(MemberEndpoint.getIdOf(message.getSender()));
+      elections.recordHeartbeat(senderId);
     }
     if (message instanceof InstallSnapshotRequest request
         && request.getSnapshotIndex() > getLastLogIndex()) {
@@ -375,7 +364,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
     if (!runner.isStopped()) {
       if (follower != null && message instanceof AppendEntriesSuccessResponse) {
-        sendMissingEntries(message.getSender());
+        sendMissingEntries(senderId);
       }
       gate.checkProgress();
     }
@@ -385,10 +374,10 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
    * MicroRaft sends nothing after the response to an empty request, so an entry that was appended
    * during a leadership check would wait for the next heartbeat.
    */
-  private void sendMissingEntries(RaftEndpoint peer) {
-    FollowerState follower = findFollower(peer);
-    if (follower != null && follower.nextIndex() <= getLastLogIndex()) {
-      node.get().sendAppendEntriesRequest(peer);
+  private void sendMissingEntries(String peerId) {
+    RaftCore.Follower follower = core.get().findFollower(peerId);
+    if (follower != null && follower.getNextIndex() <= getLastLogIndex()) {
+      follower.sendAppendRequest();
     }
   }
 
@@ -396,24 +385,21 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
    * Replaces MicroRaft's handler, which ignores a response that arrives after a retransmission and
    * so never finishes a transfer whose round trip exceeds two ticks.
    */
-  private void handleChunkRequest(FollowerState follower, InstallSnapshotResponse response) {
-    RaftNodeImpl raft = node.get();
+  private void handleChunkRequest(RaftCore.Follower follower, InstallSnapshotResponse response) {
     SendState sent = getSendState(MemberEndpoint.getIdOf(response.getSender()));
     long sequenceNumber = response.getFlowControlSequenceNumber();
-    follower.responseReceived(sequenceNumber, raft.getClock().millis());
+    follower.recordResponse(sequenceNumber);
     if (sent.chunkTerm != response.getTerm() || sequenceNumber >= sent.chunkSequenceNumber) {
-      follower.resetRequestBackoff();
-      raft.sendSnapshotChunk(
-          response.getSender(),
-          response.getSnapshotIndex(),
-          response.getRequestedSnapshotChunkIndex());
+      follower.endBackoff();
+      follower.sendSnapshotChunk(
+          response.getSnapshotIndex(), response.getRequestedSnapshotChunkIndex());
     }
-    raft.tryAckQuery(response.getQuerySequenceNumber(), response.getSender());
+    follower.acknowledgeQuery(response.getQuerySequenceNumber());
   }
 
   private void sendAppendRequest(String peerId, AppendEntriesRequest request) {
     SendState sent = getSendState(peerId);
-    FollowerState follower = findFollower(new MemberEndpoint(peerId));
+    RaftCore.Follower follower = core.get().findFollower(peerId);
     if (follower != null && network.isWritable(peerId)) {
       boolean isHeartbeatDue = sent.requestTick != scheduler.getTickCount();
       AppendEntriesRequest trimmed = sent.pipeline.trimRequest(request, follower, isHeartbeatDue);
@@ -459,7 +445,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
           "Writing a new snapshot, because {} is damaged: {}", snapshot.path(), cause.toString());
       scheduler.submit(
           () -> {
-            var _ = node.get().replicate(new byte[0]);
+            var _ = core.get().getNode().replicate(new byte[0]);
           });
     }
   }
@@ -478,11 +464,6 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   private long getLastLogIndex() {
-    return node.get().state().log().lastLogOrSnapshotIndex();
-  }
-
-  private @Nullable FollowerState findFollower(RaftEndpoint peer) {
-    LeaderState leader = node.get().state().leaderState();
-    return leader == null ? null : leader.getFollowerState(peer);
+    return core.get().getLog().getLastIndex();
   }
 }

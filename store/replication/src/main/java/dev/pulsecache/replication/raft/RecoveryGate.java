@@ -8,13 +8,7 @@ import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.replication.raft.ReplicaStatus.Creation;
-import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
-import io.microraft.impl.state.RaftState;
-import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
@@ -50,7 +44,7 @@ final class RecoveryGate {
 
   private final String localId;
   private final String groupId;
-  private final Supplier<RaftNodeImpl> node;
+  private final Supplier<RaftCore> core;
   private final DataDirectory directory;
   private final RaftStorage storage;
   private final BiConsumer<String, PeerMessage> sender;
@@ -85,7 +79,7 @@ final class RecoveryGate {
 
   RecoveryGate(
       ReplicaSettings settings,
-      Supplier<RaftNodeImpl> node,
+      Supplier<RaftCore> core,
       DataDirectory directory,
       RaftStorage storage,
       BiConsumer<String, PeerMessage> sender,
@@ -96,7 +90,7 @@ final class RecoveryGate {
       throws IOException {
     this.localId = settings.localId();
     this.groupId = settings.groupId();
-    this.node = node;
+    this.core = core;
     this.directory = directory;
     this.storage = storage;
     this.peerIds = directory.getPeerIds();
@@ -310,8 +304,8 @@ final class RecoveryGate {
       extendProofToIdentity();
     }
     restartedIds.forEach(this::discardAcknowledgements);
-    if (!restartedIds.isEmpty() && node.get().state().role() == RaftRole.CANDIDATE) {
-      node.get().toFollower(node.get().state().term());
+    if (!restartedIds.isEmpty() && core.get().getRole() == RaftRole.CANDIDATE) {
+      core.get().becomeFollower(core.get().getTerm());
     }
     if (isEpochRaised || !restartedIds.isEmpty()) {
       peerIds.forEach(this::sendStatus);
@@ -320,13 +314,9 @@ final class RecoveryGate {
 
   /** The peer may have restarted without the entries that it acknowledged. */
   private void discardAcknowledgements(String peerId) {
-    LeaderState leader = node.get().state().leaderState();
-    FollowerState follower =
-        leader == null ? null : leader.getFollowerStateOrNull(new MemberEndpoint(peerId));
+    RaftCore.Follower follower = core.get().findFollower(peerId);
     if (follower != null) {
-      follower.matchIndex(0);
-      follower.nextIndex(getLastEntry().index() + 1);
-      follower.resetRequestBackoff();
+      follower.resetProgress();
     }
   }
 
@@ -385,8 +375,8 @@ final class RecoveryGate {
     }
     if (registration.getPhase() != previousPhase) {
       requestStatuses();
-    } else if (bound != null && node.get().getStatus() == RaftNodeStatus.INITIAL) {
-      startNode(bound.term());
+    } else if (bound != null && !core.get().hasStarted()) {
+      core.get().startInTerm(bound.term(), joinListener);
     }
   }
 
@@ -454,7 +444,7 @@ final class RecoveryGate {
     if (directory.getStartIds().peerIds().keySet().containsAll(peerIds)) {
       logTail = LogTail.EMPTY;
     } else if (logTail == null) {
-      logTail = LogTail.readFrom(node.get().state().log());
+      logTail = LogTail.readFrom(core.get().getLog());
     }
     return logTail;
   }
@@ -477,23 +467,12 @@ final class RecoveryGate {
     return isCreationPermitted ? Creation.PERMITTED : Creation.REFUSED;
   }
 
-  private void startNode(int term) {
-    RaftState state = node.get().state();
-    state.toFollower(term);
-    if (state.votedEndpoint() == null) {
-      // A vote for itself, which it never counts, keeps the replica from voting again in this term.
-      state.grantVote(term, state.localEndpoint());
-    }
-    joinListener.run();
-    node.get().start().join();
-  }
-
   private ReplicaStatus getLocalStatus() {
     boolean isSuspect =
         syncRecord != SyncRecord.Comparison.CONSISTENT
             && registration.getPhase() == IncarnationHandshake.Phase.UNVERIFIED;
     return new ReplicaStatus(
-        node.get().state().term(),
+        core.get().getTerm(),
         getLastEntry(),
         recovered || (directory.isComplete() && !isSuspect),
         quarantined,
@@ -514,8 +493,7 @@ final class RecoveryGate {
   }
 
   private LogPosition getLastEntry() {
-    BaseLogEntry entry = node.get().state().log().lastLogOrSnapshotEntry();
-    return new LogPosition(entry.getTerm(), entry.getIndex());
+    return core.get().getLog().getLastPosition();
   }
 
   private void logProgress() {

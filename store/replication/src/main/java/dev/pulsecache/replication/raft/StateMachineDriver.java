@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.SnapshotFile;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.RaftState;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,7 +19,7 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
   private static final Logger logger = LoggerFactory.getLogger(StateMachineDriver.class);
 
   private final StateMachine stateMachine;
-  private final Supplier<RaftNodeImpl> node;
+  private final Supplier<RaftCore> core;
   private final TaskRunner runner;
   private final RaftStorage storage;
   private final LogCompactor compactor;
@@ -30,12 +28,12 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
 
   StateMachineDriver(
       StateMachine stateMachine,
-      Supplier<RaftNodeImpl> node,
+      Supplier<RaftCore> core,
       TaskRunner runner,
       RaftStorage storage,
       LogCompactor compactor) {
     this.stateMachine = stateMachine;
-    this.node = node;
+    this.core = core;
     this.runner = runner;
     this.storage = storage;
     this.compactor = compactor;
@@ -56,7 +54,8 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
     if (leadershipTerm != 0 && (runner.isStopped() || !isLeaderIn(leadershipTerm))) {
       int term = leadershipTerm;
       leadershipTerm = 0;
-      logger.info("{} stopped leading in term {}", node.get().getLocalEndpoint().getId(), term);
+      logger.info(
+          "{} stopped leading in term {}", core.get().getNode().getLocalEndpoint().getId(), term);
       try {
         stateMachine.onLeadershipStopped(term);
       } catch (Throwable e) {
@@ -99,25 +98,24 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
   }
 
   private void applyEntry(long index, byte[] data) {
-    int term = node.get().state().log().getLogEntry(index).getTerm();
+    int term = core.get().getLog().getEntry(index).getTerm();
     lastApplied = new LogPosition(term, index);
     compactor.countAppliedEntry(data);
-    compactor.setPlaceholderIfDue(node.get().state().log(), lastApplied);
+    compactor.setPlaceholderIfDue(core.get().getLog(), lastApplied);
     if (data.length > 0) {
       stateMachine.applyEntry(term, index, data);
     } else if (isLeaderIn(term) && leadershipTerm != term) {
       leadershipTerm = term;
-      logger.info("{} leads in term {}", node.get().getLocalEndpoint().getId(), term);
+      logger.info("{} leads in term {}", core.get().getNode().getLocalEndpoint().getId(), term);
       stateMachine.onLeadershipStarted(term);
     }
     // A snapshot in the middle of a replay would have to copy the rest of the log.
-    if (index == node.get().state().commitIndex()) {
-      compactor.compactIfDue(node.get().state().log(), lastApplied);
+    if (index == core.get().getCommitIndex()) {
+      compactor.compactIfDue(core.get().getLog(), lastApplied);
     }
   }
 
   private boolean isLeaderIn(int term) {
-    RaftState state = node.get().state();
-    return state.leaderState() != null && state.term() == term;
+    return core.get().isLeader() && core.get().getTerm() == term;
   }
 }
