@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. A later entry may replace an earlier
-one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record for each bug.
+one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record for each bug. The testers, reviewers and developers that the entries mention were models.
 
 ## Correctness by construction
 
@@ -40,9 +40,6 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Live audit and shadow mode](audit-and-shadow-mode.md)
 - [Short leases](short-leases.md)
 - [Proving that a holder has exited](exit-witness.md)
-- [Waiting for a shard without a leader](shard-outage-wait.md)
-- [A failover without suspensions](failover-without-suspension.md)
-- [What a new leader does per key](bulk-reclaim.md)
 
 ## Routing and overload
 
@@ -56,23 +53,42 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [A limit for one overloaded endpoint](endpoint-limit.md)
 - [The brownout on 45 machines](brownout.md)
 - [Reproducing the collapse in the simulation](collapse-simulation.md)
-- [Measuring the loss of a zone](zones.md)
 - [Criticality, and overload that costs only the excess](criticality.md)
 - [One limiter, relative to each endpoint's own latency](one-limiter.md)
 - [Overdue requests during a recovery](overdue-requests.md)
 
 ## Zones and health
 
+- [Measuring the loss of a zone](zones.md)
 - [Routing within zones](zone-routing.md)
 - [A load balancer with home zones](entry-tier.md)
 - [One rule for slow instances and zones](health-model.md)
 - [When a gateway leaves its load balancer](readiness.md)
 - [Taking back a cold process](harmless-return.md)
+- [A returning zone gets what it proves](zone-return.md)
 - [Moving a zone's leaders](zone-failover.md)
 - [Zone faults on the storefront, measured before and after the zone changes](zone-faults-measured.md)
 - [Why the healthy zones stalled](zone-fault-timelines.md)
+
+## The holiday peak
+
 - [What limits the holiday peak](holiday-capacity.md)
 - [A tenth of the holiday peak on 45 machines](holiday-tenth.md)
+- [The holiday peak on 450 machines](holiday-full-size.md)
+
+## Leader failover
+
+- [Elections under congestion](elections-under-congestion.md)
+- [Replacing a store leader sooner](leader-failover.md)
+- [One leader search per process](leader-search.md)
+- [The cost of a new leader's first second](leader-takeover.md)
+- [Warming up the leader's code](leader-warm-up.md)
+- [What a new leader does per key](bulk-reclaim.md)
+- [Waiting for a shard without a leader](shard-outage-wait.md)
+- [A failover without suspensions](failover-without-suspension.md)
+- [One shard among a hundred](narrow-shard-outages.md)
+- [Which follower succeeds a leader](successor-order.md)
+- [A leader on a slow host](saturated-leader.md)
 
 ## Store and replication
 
@@ -80,11 +96,6 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Recovering a replica whose disk cannot be trusted](replica-recovery.md)
 - [Keeping a replica within its heap, and its files readable](replica-memory.md)
 - [The cost of a log entry](replication-commit-path.md)
-- [Elections under congestion](elections-under-congestion.md)
-- [Replacing a store leader sooner](leader-failover.md)
-- [One leader search per process](leader-search.md)
-- [The cost of a new leader's first second](leader-takeover.md)
-- [Warming up the leader's code](leader-warm-up.md)
 - [The store's write path](store-writes.md)
 - [Deduplicating store writes](store-deduplication.md)
 - [Stalls and overload at a store leader](store-tail-latency.md)
@@ -99,11 +110,13 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 ## Speed
 
 - [Where a request's CPU time goes](roofline.md)
+- [The CPU time of a miss](miss-cpu.md)
 - [The baseline](baseline.md)
 - [The cost of a hit through the API](in-process-hit.md)
 - [Which thread carries a handler](handler-scheduling.md)
 - [Links: flushes, clock and TLS provider](links.md)
 - [Batching a link's writes](write-batching.md)
+- [Fewer packets between hosts](packets.md)
 - [HTTP server](http-server.md)
 - [Many event loops on few cores](core-sharing.md)
 - [JVM settings for 100 processes on one machine](jvm-settings.md)
@@ -141,6 +154,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Cluster files and the local launcher](launcher.md)
 - [What a production process loads](packaging.md)
 - [Module and package boundaries](module-boundaries.md)
+- [Splitting the protocol and Spring packages](package-split.md)
 - [Dashboard and hot keys](dashboard.md)
 - [Dashboard figures that are true](dashboard-figures.md)
 - [Ordinary container and proxy situations](containers.md)
@@ -163,5 +177,6 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [An independent check of rows, sidecar versions and PostgreSQL roles](data-path-check.md)
 - [Checking upgrades, row stamps, sync records and deployments from outside](upgrade-and-identity-check.md)
 - [Keeping the tests strict when the detectors were replaced](test-review-closed-set.md)
+- [Restoring tests that had become less strict](restored-tests.md)
 - [An independent check of short leases, witnesses and majority restarts](short-lease-and-quorum-check.md)
 - [An independent check of zones, surges and shared polls](zones-and-shared-poll-check.md)

@@ -35,7 +35,7 @@ An early-cutoff run is checked too: it may take a branch with an untracked input
 
 ## Wrong hits inside the set
 
-A tester who had not written the checks wrote 33 probes for the test kit. Besides a control with a false declaration, 13 gave a wrong
+A model tester that had not written the checks wrote 33 probes for the test kit. Besides a control with a false declaration, 13 gave a wrong
 hit. Most had one cause: a library reaches the application's objects by reflection, which passes no hook.
 
 | Wrong hit | Rule | Alternative, and why not |

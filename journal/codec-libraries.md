@@ -2,7 +2,7 @@
 
 ## Problem
 
-After [the hand-written codec was removed](compiled-json.md#why-the-codec-was-removed), decoding took 10.1% of the storefront's CPU time, encoding 7.4%, measuring decoded
+After [the project's own codec was removed](compiled-json.md#why-the-codec-was-removed), decoding took 10.1% of the storefront's CPU time, encoding 7.4%, measuring decoded
 values 1.5% and binding query parameters 0.8%. In a gateway's main loop, the first two were 45%. Stored rows and HTTP responses had to keep their bytes.
 
 ## Options
@@ -50,7 +50,7 @@ A handler that returns a cached value of 50 KB (`cached-page.yaml`, 5,000 reques
 
 ## Removing the encoder for flat records
 
-`FlatRecordEncoder` printed records of integers and plain ASCII strings by hand, and left every other value to Jackson. It was a second implementation of the format of cache keys and rows, so it was
+`FlatRecordEncoder` printed records of integers and plain ASCII strings itself, and left every other value to Jackson. It was a second implementation of the format of cache keys and rows, so it was
 removed, although it was faster. Commit `c45070ec` still has it.
 
 Jackson writes the same bytes, with and without Blackbird. We compared about 280,000 random values of 15 record types, which had unusual component names, extra constructors, factory methods and
@@ -58,7 +58,7 @@ overridden accessors, and found no difference. `JsonCodecTest.flatRecordKeepsThe
 
 The builds ran alternately, three times each, on a heavily loaded machine. An encoding is the CPU time of the best of ten rounds. A hit is the mean of `HitBenchmark` with 1,000 keys and one thread.
 
-| | By hand | Jackson and Blackbird |
+| | `FlatRecordEncoder` | Jackson and Blackbird |
 |---|--:|--:|
 | Encoding two `long` values | 80, 61, 72 ns; 176 B | 265, 234, 304 ns; 504 B |
 | Encoding two integers and a string of 10 characters | 144, 110, 144 ns; 240 B | 327, 279, 416 ns; 528 B |

@@ -46,7 +46,7 @@ embedded in a larger response is still encoded, at about 1.3 µs per KB. The cos
 
 ## Why the codec was removed
 
-It was about 1,100 lines of hand-written JSON parsing and printing, with Jackson as a fallback. The project takes its speed from well-kept libraries, with each piece of logic written once,
+It was about 1,100 lines of custom JSON parsing and printing, with Jackson as a fallback. The project takes its speed from well-kept libraries, with each piece of logic written once,
 and this was a second implementation of the format of every stored row. `e51a5eee` and `33b2a72c` keep it for comparison.
 
 What remains is the path that encodes once and compares, so a cached value shares its bytes from its first hit, and a value that missed does not. The loss is at most the 14 points of the profile above.

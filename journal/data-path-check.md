@@ -16,7 +16,7 @@ be refused or to preserve it. These calls went to the store's evaluation classes
 | Round trips | [A set of empty arrays](bugs/similar-row-types.md), repaired. A null `Optional<Optional<T>>` reads back as an `Optional` of an empty one, which is unchanged. |
 | Rewrites between types with a retyped component and one version | [Strings that an enum changed](bugs/similar-row-types.md), repaired. A `double` writer keeps a number's value but not its text: `5` becomes `5.0`, which the `int` version cannot decode, and a `BigDecimal` loses its scale. The manual requires a higher version for such a change. |
 
-Of 22 handwritten ordinary types, four that the previous release accepted are refused: two with a `transient` field and two with an ignored one. Each message
+Of 22 ordinary types that were written for the check, four that the previous release accepted are refused: two with a `transient` field and two with an ignored one. Each message
 names the field and `@Derived`.
 
 ## Sidecar versions

@@ -15,7 +15,7 @@ share this server.
 On a busy 32-core machine, where the ratio was 1.3, a hit costs about 20 µs of CPU, and nginx about 26 µs. In a profile, `send` takes 52% (on loopback it includes delivery to the
 client and waking it), `recv` 8% and `epoll` 2%. So a server that did nothing else would reach about 2.1x nginx. About 12% is
 spent on first touching the index, key and body of one of 10,000 results, which suggests CPU cache misses. Netty's parser takes 4 to 5%, so
-a hand-written one was not tried.
+a custom one was not tried.
 
 ## Attempts
 

@@ -8,7 +8,7 @@ A run on 400 machines costs about 400 core-hours, and the harness had spoiled or
 - The figures were written after the check, which ran out of memory at 47 million replies under the generator's collector (ZGC).
 - One coordinator sampled 2,800 processes a second and fell behind. Nothing showed until the end.
 - Placement balanced process counts. The busiest hosts sent 2.4 times the median, and most held an `auth` instance.
-- Faults had to be timed by hand from outside.
+- Faults had to be timed by separate commands from outside.
 
 ## One resident command per host
 

@@ -1,7 +1,7 @@
 # An independent check of short leases, witnesses and majority restarts
 
 The 1.1 s lease, the new leader's shorter wait, exit witnesses and restarts with a majority each remove a wait that protected freshness or durability.
-A tester who wrote none of them checked commit 30a8d481 through real processes. No stale read, lost write, duplicate write or applied refusal occurred in 1.44 million requests.
+A model tester that wrote none of them checked commit 30a8d481 through real processes. No stale read, lost write, duplicate write or applied refusal occurred in 1.44 million requests.
 
 ## Method
 

@@ -64,7 +64,7 @@ that lookup for the application's. Both now use the cache's map view, which has 
 
 ## Shared objects that no field leads to
 
-A tester without declarations found wrong hits where a run obtained a shared object without reading a field: `@bean` in SpEL, a
+A model tester that used no declarations found wrong hits where a run obtained a shared object without reading a field: `@bean` in SpEL, a
 `@Bean` or `@Lookup` method, a repository's fragment, and a method reference as a thread-local's initializer. Each such object now
 passes the same check as a field's value. A `JdbcTemplate` on an in-process H2 database did no I/O and so had no dependency; templates
 are no longer accepted by class, but only if they lead to a data source bean.

@@ -1,7 +1,7 @@
 # Deriving the dependencies of SQL
 
-**Problem.** A query's dependencies were declared by hand and believed. An eager JPA association, a view or a policy adds a table
-that the declaration omits, and the first user who followed the recipe got stale hits. The rule now is that what is not shown to be
+**Problem.** A query's dependencies were declared by the application and believed. An eager JPA association, a view or a policy adds a table
+that the declaration omits, and the first model tester that followed the recipe got stale hits. The rule now is that what is not shown to be
 tracked is not cached. Options without figures were reasoned about, not built. Timings are from a shared machine with a load average
 of 20 to 50 on 32 cores, so they are rough.
 

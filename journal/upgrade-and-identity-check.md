@@ -2,7 +2,7 @@
 
 ## Method
 
-A tester who wrote none of the code ran `pulse run` processes under load, and checked every reply. Reads passed a diamond of three services. Each field of each row was
+A model tester that wrote none of the code ran `pulse run` processes under load, and checked every reply. Reads passed a diamond of three services. Each field of each row was
 a counter, so a read had exact bounds: at least the highest value that was returned before it began, and at most the number of increments that were sent and not refused.
 Two types of one table wrote the same rows, as plain records, records with a map, and custom codecs with and without a higher version. After a restore, each row had to lie
 within its bounds at the time of the backup.

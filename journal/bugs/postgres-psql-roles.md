@@ -14,7 +14,7 @@ with `pulse.trust_role_changes`.
 lose its access in this way except through a direct grant, so the same rule would stop caching for superusers, owners and group roles,
 which is nearly every application.
 
-An instance could hold a lock on the catalogs while it caches, and invalidate before it yields to a waiter. That was tried by hand, on PostgreSQL 15:
+An instance could hold a lock on the catalogs while it caches, and invalidate before it yields to a waiter. That was tried on PostgreSQL 15:
 
 | `SHARE` lock on | Result |
 |---|---|
