@@ -7,7 +7,8 @@ package dev.pulsecache.runtime.admission;
  * <p>The limit falls only while two signals agree: the cluster reports congestion, and the latency
  * is above the {@link LatencyTarget}. Either alone also occurs with spare capacity. Each request
  * moves the limit by its share of one step, so the limit takes one step per round trip. A step is
- * proportional to the error but bounded, so a minority of very slow requests is outvoted.
+ * proportional to the error but bounded, so a minority of very slow requests is outvoted, except
+ * during a recovery: see journal/overdue-requests.md.
  */
 final class ConcurrencyLimit {
   /** The limit of an endpoint that uses less than half of it. */
@@ -31,6 +32,15 @@ final class ConcurrencyLimit {
   /** Below this mean step, the endpoint is congested. A settled limit has a mean step of 0. */
   private static final double CONGESTED_STEP = 0.25;
 
+  /**
+   * Above this share of slots with overdue requests, no step exceeds {@link #OVERDUE_STEP}. Fast
+   * requests give most of the samples, and would otherwise raise the limit while queues grow.
+   */
+  private static final double MAX_OVERDUE_SHARE = 0.25;
+
+  private static final double OVERDUE_STEP = -0.25;
+
+  private int overdueCount;
   private double limit = IDLE_LIMIT;
   private double minLimit = 1;
   private double reservedLimit;
@@ -64,6 +74,11 @@ final class ConcurrencyLimit {
     reportedCount++;
   }
 
+  /** Counts the slots of requests that a queue has delayed beyond the target in a recovery. */
+  void addOverdueCount(int delta) {
+    overdueCount += delta;
+  }
+
   void recordDemand(int demandCount) {
     peakDemandCount = Math.max(peakDemandCount, demandCount);
   }
@@ -85,6 +100,9 @@ final class ConcurrencyLimit {
     double latencyStep = -GAIN * Math.log(latencyRatio);
     double reportStep = 1 - reportedCount / (startCount + 1) / MAX_REPORTED_SHARE;
     double step = Math.clamp(isReported ? latencyStep : Math.max(reportStep, latencyStep), -1, 1);
+    if (overdueCount > MAX_OVERDUE_SHARE * slotCount) {
+      step = Math.min(step, OVERDUE_STEP);
+    }
     sampleCount++;
     stepSum += step;
     if (step < 0) {

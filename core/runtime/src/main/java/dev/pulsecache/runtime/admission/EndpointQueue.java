@@ -123,9 +123,17 @@ public final class EndpointQueue {
     policy.recordFault(nowNs);
   }
 
+  /** Only a recovery releases a backlog, so no request is overdue at other times. */
+  boolean isOverdue(long ageNs, long nowNs) {
+    return policy.isRecovering(nowNs) && (double) ageNs > getTargetNs(nowNs);
+  }
+
+  private double getTargetNs(long nowNs) {
+    return target.getValueNs(policy.isRecovering(nowNs));
+  }
+
   void releaseSlot(long ageNs, boolean isReported, boolean isFinished, long nowNs) {
-    double targetNs = target.getValueNs(policy.isRecovering(nowNs));
-    limit.recordSample((double) ageNs / targetNs, isReported, isFinished, slotCount--);
+    limit.recordSample((double) ageNs / getTargetNs(nowNs), isReported, isFinished, slotCount--);
     lastReleaseNs = nowNs;
     lastSlotDurationNs = ageNs;
   }

@@ -18,6 +18,7 @@ public final class Permit {
   private boolean hasSlot = true;
   private boolean isReported;
   private boolean isStalled;
+  private boolean isOverdue;
 
   Permit(EndpointQueue queue, long nowNs) {
     this.queue = queue;
@@ -44,8 +45,7 @@ public final class Permit {
     }
     queue.recordOutcome(status, nowNs - startNs, isReported, nowNs);
     if (hasSlot) {
-      hasSlot = false;
-      queue.releaseSlot(nowNs - startNs, isReported, /* isFinished= */ true, nowNs);
+      releaseSlot(/* isFinished= */ true, nowNs);
       queue.serveRequests(nowNs);
     }
   }
@@ -58,10 +58,20 @@ public final class Permit {
         queue.recordFault(nowNs);
       }
       if (!isReported || (ageNs >= REPORTED_SLOT_TIMEOUT_NS && !queue.hasHandlerQueue(nowNs))) {
-        hasSlot = false;
-        queue.releaseSlot(ageNs, isReported, /* isFinished= */ false, nowNs);
+        releaseSlot(/* isFinished= */ false, nowNs);
+      } else if (!isOverdue && !isStalled && queue.isOverdue(ageNs, nowNs)) {
+        isOverdue = true;
+        queue.limit.addOverdueCount(1);
       }
     }
     return !hasSlot;
+  }
+
+  private void releaseSlot(boolean isFinished, long nowNs) {
+    hasSlot = false;
+    if (isOverdue) {
+      queue.limit.addOverdueCount(-1);
+    }
+    queue.releaseSlot(nowNs - startNs, isReported, isFinished, nowNs);
   }
 }

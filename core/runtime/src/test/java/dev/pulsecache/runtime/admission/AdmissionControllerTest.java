@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Offers each endpoint a steady rate in simulated time, against scripted downstream behavior. */
@@ -87,6 +88,26 @@ class AdmissionControllerTest {
 
     assertThat(refusalCounts).isEmpty();
     assertThat(admission.getWaitingCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, true", "true, true, false", "false, false, false"})
+  void holdsRequestsBackWhileQueuedRequestsAreOverdueInARecovery(
+      boolean isRecovering, boolean isStalled, boolean isWaitingExpected) {
+    runEachMillisecond(1000, () -> offerRequest(first));
+    int sourceId = isStalled ? CongestionSource.STALL : CongestionSource.QUEUE;
+    downstream =
+        _ -> startCount % 4 == 0 ? new Behavior(1000, sourceId) : new Behavior(2, NO_QUEUE);
+    if (isRecovering) {
+      admission.getQueue(first, Criticality.NORMAL).recordFault(clock.nowNs);
+    }
+
+    runEachMillisecond(900, () -> offerRequest(first));
+
+    assertThat(admission.getWaitingCount() > 0).isEqualTo(isWaitingExpected);
+    downstream = _ -> new Behavior(2, NO_QUEUE);
+    runEachMillisecond(2000, () -> offerRequest(first));
+    assertThat(startCount).isEqualTo(1000 + 900 + 2000);
   }
 
   @Test
