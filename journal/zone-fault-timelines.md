@@ -78,7 +78,7 @@ One leader returned under load, with 82,000 entries. That second had a read p99 
 In the order of their probable gain:
 
 1. **Successors are not spread by zone.** The hash happens to give shards 0, 1 and 2 the same successor zone when zone 0 fails, and the next fault then takes every leader. On 45 machines, one zone still came to lead eight of ten shards. Candidates should be ordered by
-   the shard's replica list, with the second and third position swapped for every other shard of a zone. A preferred replica would then also win its shard back at the next failover.
+   the shard's replica list, with the second and third position swapped for every other shard of a zone. A preferred replica would then also win its shard back at the next failover. [The order of successors](successor-order.md) has since done that.
 2. **Reads wait for about a second when a silent or slow zone has a leader,** because the lease ends before its successor has granted the keys. They are then released at once, and the survivors need 3 to 8 s to catch up.
 3. **A stalled link still moves calls to another zone,** even if its instance is only overloaded. In one partition, that raised a survivor's cross-zone bytes to 1.6 MB a second for 2 s. Staying with an instance that still answers would
    leave a really slow one in use until it is ejected, after 4 s.
