@@ -44,6 +44,9 @@ A crash, at key share 0.1 and host speed 0.6. The second column also has three u
 
 A paused zone, at key share 0.3 and host speed 0.55, returned without an error and was ready after 10 s before these changes.
 
+Real processes, one run: `ticket-sales.yaml` at 6,000 requests/s, with 45 JVMs in three zones of three cores. A zone was dead for 15 s and ready 57 s after its restart. No request failed from the restart until 70 s after it was ready,
+and read p99 was 28 ms over that time and 53 ms in the worst 5 s. All 1,221,331 replies were checked, with no violation. There was no such run before the changes; [an earlier one](zone-fault-timelines.md#results) on another graph took 75 to 105 s to be ready.
+
 ## What remains
 
 - Two thirds of the replayed reads belong to tenants that will not come to the zone. They fill its caches and cost the leaders reads. Only the balancer knows a request's home zone.
