@@ -12,7 +12,7 @@ The goodput was not searched under those conditions, so the load may be above 70
 
 | Variant | Failed, thousands | 90% served from second |
 |---|---|---|
-| Before | 75, 57 | Never, in both |
+| Before | 73, 57 | Never, in both |
 | First tier only, without profiles (a bound, which loses peak goodput) | 22 | 29 |
 | The same with invocation counters; with full profiles | 22; 36, 36 | 22; never |
 | C2 at nice 19 | 31 | Never |
@@ -32,9 +32,9 @@ The storefront had 49 JVMs on ten cores and 7,200 requests/s from its first seco
 |---|--:|--:|--:|
 | Before | 86% | 0% | 52 |
 | **Chosen** | 65% | 15 to 50% | 53 |
-| Chosen, without profiling while C2 has a queue | 53% | 15 to 61% | 45 |
+| Chosen, without profiling while C2 has a queue | 53% | 15 to 70% | 45 |
 
-With five JVMs per core, the priority therefore lowers the errors but does not end them sooner. The compilers need about 400 CPU-seconds either way, and code of the first tier cannot carry that load. The last row may be a gain, but the small graph contradicts it, so it was not adopted.
+With five JVMs per core, the priority therefore lowers the errors but does not end them sooner. The compilers need over 400 CPU-seconds either way, and code of the first tier cannot carry that load. The last row may be a gain, but the small graph contradicts it, so it was not adopted.
 The effect on peak goodput was not measured. After its first minute a process has the same priorities and options as before.
 
 ## The start-up cache
