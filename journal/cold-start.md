@@ -37,6 +37,15 @@ The storefront had 49 JVMs on ten cores and 7,200 requests/s from its first seco
 With five JVMs per core, the priority therefore lowers the errors but does not end them sooner. The compilers need over 400 CPU-seconds either way, and code of the first tier cannot carry that load. The last row may be a gain, but the small graph contradicts it, so it was not adopted.
 The effect on peak goodput was not measured. After its first minute a process has the same priorities and options as before.
 
+## The promise check
+
+Its 503s of the cold start did not recur, before or after the change, so the runs do not show that this fixed them. All seven passed. Six ran only the phases without a fault; the first one after the change also ran the mode switches, drains and follower's crash, in which no request may fail.
+
+| Eight cores | Requests in the first 15 s, thousands: before | After | Slowest read of the next 8 s, s: before | After |
+|---|--:|--:|--:|--:|
+| Exclusive | 81 | 96, 91 | 0.45 | 0.18, 0.16 |
+| Shared with a varying load, in alternating runs | 12, 64 | 32, 97 | 3.38, 0.51 | 0.95, 0.14 |
+
 ## The start-up cache
 
 - **Method profiles do not help.** The training run sent 96,000 reads and writes through a gateway, a service and the store, with the servers' compiler options. `Tier0ProfileDelayFactor` and `Tier2ProfileDelayFactor` were 1; their defaults of 100 and 250 may explain
