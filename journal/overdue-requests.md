@@ -43,7 +43,9 @@ A third seed, run after the choice, gave 3.19 and 75,000 against 4.00 and 72,000
    The bound on growth was not tried together with it.
 3. During a recovery, one congested host that a minority of the requests need now holds back their whole endpoint. Routing around such a host was not tried.
 
-## Why the rule is not in the product
+## Why the rule was first removed
 
 `0eeb9c34` has the rule, and the next commit removes it. On real machines most errors came from refusing whole endpoints for a few saturated hosts, and by the third point above this rule may make that worse.
 It is also one more special case in the limiter, and no real process has run it. Try it again together with a way to refuse or reroute only the requests that need a saturated host.
+
+A [later entry](saturated-hosts.md#overdue-requests) has more runs, and restores the rule.
