@@ -11,7 +11,7 @@ After a zone's loss on [45 machines](holiday-tenth.md), 3 to 7 hosts had no idle
         benchmarks/workloads/{pullwick-peak,pullwick-holiday,pullwick-holiday-sizing}.yaml overlay.yaml
 
 The overlay crashes zone 1 from second 300 to 316, and has ten times the catalog writes. It doubles the services with 30 instances, which would otherwise have one per zone and so no alternative. The runs had a trace compiled in.
-Unless stated, the store replicas ignored their host's speed, for the reason below.
+Unless stated, the store replicas ignored their host's speed, for the reason below. The first runs had nine slow hosts in place of `--cpu-steal`, and ordinary replicas.
 
 `--cpu-steal` is fitted to the steal time of [450 machines](holiday-full-size.md): a log-logistic ratio to the CPU time, and one host in 150 at a third of the speed. Its stall lengths are a guess, and the simulated round trips were not compared with the measured ones.
 
@@ -79,14 +79,14 @@ These runs are of the product without that rule, and their replicas have their h
 | Scenario | Seeds | Errors | Read p99, ms |
 |---|---|--:|--:|
 | The full rate, for 10 s after the warm-up | 1, 2, 3 | 0.17%, 7.4%, 0 | 258, 2,916, 184 |
-| The 43 s after a cold return, at 80% of the rate | 3 | 0.15% | 255 |
+| The 43 s after a cold return, at 80% of the rate | 2, 3 | 0, 0.15% | 214, 255 |
 
-Seed 2 had two elections during its ramp, and was still working off their backlog. In the sampled seconds of the return, only the gateway on the slowest host refused.
+Seed 2 had two elections during its ramp, and was still working off their backlog. In the sampled seconds of the return with seed 3, only the gateway on the slowest host refused.
 
 ## Zones that were marked as impaired
 
 On 450 machines, processes marked a zone as impaired 19,500 times without a zone fault. In the logs of a third of the hosts, 95% of the marks were for another zone than the caller's, and 89% were in services that have no table.
-Their only links to that zone led to the replicas of the overloaded shard with the cache overrides, and the marks came in bursts across the cluster. The rule was left as it is.
+Their only links to that zone probably led to the replicas of the overloaded shard with the cache overrides, and the marks came in bursts across the cluster. The rule was left as it is.
 
 ## What remains, most promising first
 
