@@ -57,6 +57,24 @@ Each cell is one run, on the same build with and without the separate queue.
 The wait is gone, but the lost checkouts are within this scenario's noise. In seeds 2 and 3 some hosts stay saturated by packets, with queues of 100 to 250 ms. A barrier then takes up to a lease and a commit up to 400 ms, whatever the order inside the processes.
 **Those two seeds miss the target.** Only less traffic on those hosts can help.
 
+## The generator's send delay
+
+[Four faults in one run](zone-faults-measured.md#four-faults-in-one-run) showed a send delay p99 of 2.5 s, against 32 ms before the new limiter. That limiter lets a request wait for 2.5 to 4 s where the old one refused it after 1 s,
+and each waiting request holds a connection. The generator's 18,000 connections were 1.4 s of that run's traffic. Once a gateway's share was in use, checkouts waited in the generator behind every earlier read.
+
+Requests now wait there by criticality. One run of the cluster above had the same ratio of connections to traffic, and gave a random half of the checkouts the old order. A zone was slow for 15 s, and another crashed 20 s later.
+
+| Checkouts around the slow zone | Count | Waited over 200 ms for a connection | Longest wait |
+|---|--:|--:|--:|
+| In arrival order | 497 | 23 | 1,515 ms |
+| By criticality | 535 | 0 | 84 ms |
+
+The slow zone lost 1.50 checkout-seconds, and the crash none, although 30 to 50% of all requests were refused. The send delay p99 of all requests was still 983 ms: reads wait as before.
+**This changes the harness, not the product.** A real load balancer needs enough connections, or such a queue of its own.
+
+The other finding there, a crash that lost 4 checkout-seconds instead of 1.1, was not reproduced. This run's crash filled no pool, and three runs of the whole storefront at 60% of its searched goodput lost 0 to 0.13 before any of these changes.
+That earlier rate was about 88% of the goodput, so the survivors were overloaded, and both queues probably contributed.
+
 ## What failed
 
 - **Letting critical reads skip the wait for a shard's outage (R23).** That wait was up to 1.4 s of a checkout. Without it, they waited as long at the store: 2.91 against 3.53 and 1.29 against 1.33 lost checkout-seconds. It was not kept.

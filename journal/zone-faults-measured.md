@@ -72,7 +72,7 @@ Each cell lists runs 1, 2 and 3.
 
 17a16431 and 410ef6dd alternated on the same kind of machine, three runs each with none discarded, at 13,200 requests/s with 162 processes.
 410ef6dd met 4, 5 and 14 of 22 objectives. 17a16431 met 8 in its third run; **its first two exceeded the comparison's time limit of 420 s and left no report**, so their replies are unchecked.
-410ef6dd failed fewer requests in each run, but lost more checkout-seconds in the crash, and its generator's send delay was far higher. Neither cause was investigated.
+410ef6dd failed fewer requests in each run, but lost more checkout-seconds in the crash, and its generator's send delay was far higher. [A later entry](critical-work-first.md#the-generators-send-delay) examines both.
 
 Each checkout ran `bin/build-cli`, and then these commands. The overlay shortens `zones/zone-faults-short.yaml` and keeps its limits.
 
