@@ -37,13 +37,30 @@ At 4 times, the median second's p99 is 77 ms; the first second has 379 ms, becau
 
 **Through HAProxy, 2 and 4 times missed the targets:** 2.5% and 52% of the writes failed. The gateways did shed, and ran about 8,000 handlers a second throughout, but most of the latency was the generator's send delay (p99 1.2 and 3.1 s).
 HAProxy had one thread and `maxconn 4200`, and shared the generator's two cores. By mistake, each generator thread could open 4,096 connections, and about that many requests timed out together twice.
-The setup is the probable limit, but that is not shown. Repeat it with the proxy on cores of its own.
+The setup is the probable limit, but that is not shown. [A later run](#haproxy-on-cores-of-its-own) repeats it.
 
 **The cold start misses its 15 s.** The cores are 88 to 99% busy while it refuses, so admission cannot fix it. The compilers of more than two JVMs per core are the probable cause.
 
 The promise check's first phases are a cold start under about 1,500 open requests, here on six cores. They passed before. Without `CompilerMonitor` they had 7,799 refusals 15 to 23 s after the start:
 all waiting gathered at the heaviest endpoint, its timeouts started shedding, and the clients' next requests kept that going. So the monitor is back. While it reports busy compilers, the minimum limit is 64 times as high,
 and only a large queue sheds. One run of that passed, and so did one with a fixed minute in place of the monitor, which broke eight unit tests.
+
+### HAProxy on cores of its own
+
+Commit 970e53ad with a trace of checkouts compiled in, one run each. The servers had four cores and the generator six. HAProxy 2.6 had two more, two threads and `maxconn 9900`, and the generator at most 9,000 connections.
+The machine's other cores were saturated.
+
+| Cells: successes/s, read p99, failed writes | Direct | Through HAProxy |
+|---|---|---|
+| 1.3 times | 5,648; **541 ms**; 0 | 5,382; **541 ms**; 0 |
+| 2 times | 8,325; 80 ms; 0 | 7,782; **246 ms**; 0 |
+| 4 times | 14,485; **102 ms**; 0 | 12,755; **1,597 ms**; **10.5%** |
+
+At 2 times, the proxy no longer costs any write. At 4 times, the first 2 s filled all 9,000 connections, because a surge may wait that long before shedding starts. HAProxy then used both of its cores, and the backlog in the generator took 10 s to drain.
+From then on read p99 was 77 to 108 ms, as without the proxy. One gateway also reached its limit of 7,500 connections, because the servers had inherited the generator's limit of 10,000 open files. That explains the 803 broken requests; why the other writes failed was not traced.
+
+**Both runs are worse than the table above until second 85.** The cold start still refused 5 and 15% at second 60, and the latency at 1.3 times stayed at its level until the load first fell. That fits item 5 below.
+The cause of the longer cold start is unknown: no earlier commit ran under the same conditions, so slower cores and a regression cannot be told apart.
 
 ## Simulation
 
@@ -102,9 +119,9 @@ Sending a notice together with its response gave 0 in all three. The state is bi
 1. **A few saturated hosts make every gateway refuse.** On 45 machines, 3 to 7 hosts without an idle core caused 20% refusals of the large pages during a zone's loss, while the median host had 0.8 idle cores.
    Most pages need one of them, so a limit per endpoint cannot select. Either routing spills their excess keys to the next instance, or limits are kept per tenant.
 2. **Checkouts wait behind reads inside the cluster.** After that fault, one service's queue delay was 1.5 s, yet under 1% of calls were refused there. `QueueDelayMonitor.isSheddable` spares requests that are older than the
-   congestion, and it counts their wait for admission, so the whole backlog is probably spared. Frames now carry the criticality, but the loop's and the workers' queues do not order by it.
+   congestion, and it counts their wait for admission, so the whole backlog is probably spared. Frames now carry the criticality, and [a later change](critical-work-first.md) orders the queues by it.
 3. The cold start needs less compilation, or a gradual share of traffic.
 4. Nothing tests whether more concurrency yields more goodput, except the probe at the minimum. All instances could vary their limits in phase by the wall clock, and compare latencies. This was not built.
 5. An instance that starts during an overload takes that latency as usual, and tolerates up to 200 ms until the overload pauses.
 6. Once shedding has started, clients that send their next request at once keep it going for as long as the endpoint is congested.
-7. A read that joins a running one keeps that one's criticality, and still needs a slot.
+7. A read that joins a running one still needs a slot.
