@@ -48,12 +48,14 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Key ranges that survive a change of membership](key-ranges.md)
 - [Migrating from one of two instances](draining.md)
 - [Moving keys away from a slow host](slow-hosts.md)
+- [A few saturated hosts](saturated-hosts.md)
 - [Admission control](overload.md)
 - [What admission takes for overload](admission-signals.md)
 - [A limit for one overloaded endpoint](endpoint-limit.md)
 - [The brownout on 45 machines](brownout.md)
 - [Reproducing the collapse in the simulation](collapse-simulation.md)
 - [Criticality, and overload that costs only the excess](criticality.md)
+- [Critical work passes a backlog of reads](critical-work-first.md)
 - [One limiter, relative to each endpoint's own latency](one-limiter.md)
 - [Overdue requests during a recovery](overdue-requests.md)
 
@@ -89,6 +91,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [One shard among a hundred](narrow-shard-outages.md)
 - [Which follower succeeds a leader](successor-order.md)
 - [A leader on a slow host](saturated-leader.md)
+- [Where a failover's time goes, and extending the old leases](lease-extension.md)
 
 ## Store and replication
 
@@ -120,6 +123,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [HTTP server](http-server.md)
 - [Many event loops on few cores](core-sharing.md)
 - [JVM settings for 100 processes on one machine](jvm-settings.md)
+- [Requests before the optimizing compiler](cold-start.md)
 - [Collector pauses](collector-pauses.md)
 - [Calls and frames per request at full size](mesh-cost.md)
 - [Scaling to many machines](scaling.md)

@@ -121,6 +121,10 @@ no longer do (resuming outside R5's minimum, and a `RESUME` that clears both fla
 
 Clean seeds say little about the last four, so `SuspensionRaceTest`, `SilenceRaceTest` and `SilentLinkTest` script them.
 
+## The longest campaign
+
+At commit `33e22a4`, none of the first 60,000 seeds of any scenario had a stale read. 27 of `outages` and 4 of `default_lease_outages` missed the time limit of survival.
+
 ## Checks that were wrong
 
 - **Seed 918400** had exceeded the 4 s for recovery, and the bound had been raised. The cause on record, a leader that keeps the links it has
