@@ -43,7 +43,7 @@ public final class Coalescer<R> {
 
     void deliver(R read, Outcome outcome);
 
-    /** Returns the read's {@link Frame.Request#criticalityRank}. */
+    /** Returns the read's {@link dev.pulsecache.protocol.Frame.Request#criticalityRank}. */
     default int getRank(R read) {
       return 0;
     }
