@@ -58,7 +58,7 @@ samples blamed the short lease alone; the number of holders showed up only when 
 ## The question for the next runs
 
 The remaining budget of 396 core-hours does not allow the full size again. Both the simulation and one machine missed this collapse, so they cannot show whether the changes that answer it work. A fifth of the size first tries them on real hosts while there is time for
-repairs. Half of the size then asks the same three questions as above, with 50 leaders and 1,250 instances. The overlay now pauses one zone at 60% of the peak and another at the peak, so that a failure at the peak does not hide what works below it.
+repairs. Three fifths of the size, the most that the rest allows, then ask the same three questions as above, with 60 leaders and 1,500 instances. The overlay now pauses one zone at 60% of the peak and another at the peak, so that a failure at the peak does not hide what works below it.
 
 ## A fifth of the size
 
