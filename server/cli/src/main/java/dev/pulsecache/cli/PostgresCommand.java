@@ -53,7 +53,7 @@ final class PostgresCommand {
       } catch (IllegalArgumentException e) {
         // The driver's message repeats the URL, which may hold a password.
         throw new InvalidInputException(
-            "--url: expected jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
+            "--url or PULSE_POSTGRES_URL: expected jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
       }
       return dataSource;
     }

@@ -18,6 +18,12 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 final class PostgresCommandTest {
   @Test
+  void missingUrlNamesOptionAndEnvironmentVariable() {
+    assertThatThrownBy(() -> new PostgresCommand.DatabaseOption().createDataSource())
+        .hasMessageStartingWith("--url or PULSE_POSTGRES_URL: expected jdbc:postgresql://");
+  }
+
+  @Test
   void execRefusesUndecodableArgument() {
     assertThatThrownBy(
             () ->

@@ -72,7 +72,8 @@ class PulseCommandTest {
     pulse.getOutput("down");
 
     assertThat(result.exitStatus()).isEqualTo(1);
-    assertThat(result.errorOutput()).contains("stokc-0 exited", "registers no endpoint");
+    assertThat(result.errorOutput())
+        .contains("stokc-0 exited", "registers no endpoint", "pulse up --host");
     assertThat(processes).hasSize(5).allMatch(process -> process.get("pid").isNull());
   }
 

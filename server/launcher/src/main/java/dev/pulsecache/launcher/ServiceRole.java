@@ -30,7 +30,9 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
       throws IOException {
     if (application.getBindings(instance.service()).isEmpty()) {
       throw new InvalidInputException(
-          "services.%s: application.class registers no endpoint named %<s.*"
+          ("services.%s: application.class registers no endpoint named %<s.*. If it is a Spring"
+                  + " Boot or gRPC application, start it yourself, list its instances on another"
+                  + " host than the replicas, and start those with pulse up --host HOST.")
               .formatted(instance.service()));
     }
     ServiceNode node = ServiceNode.start(loop, config, instance, application, options);
