@@ -47,8 +47,35 @@ A paused zone, at key share 0.3 and host speed 0.55, returned without an error a
 Real processes, one run: `ticket-sales.yaml` at 6,000 requests/s, with 45 JVMs in three zones of three cores. A zone was dead for 15 s and ready 57 s after its restart. No request failed from the restart until 70 s after it was ready,
 and read p99 was 28 ms over that time and 53 ms in the worst 5 s. All 1,221,331 replies were checked, with no violation. There was no such run before the changes; [an earlier one](zone-fault-timelines.md#results) on another graph took 75 to 105 s to be ready.
 
+## The gateway's own limiter kept it out
+
+In one real run on 90 machines, a zone resumed after a pause of 22 s. All 30 of its gateways were warming up 20 s later, 20 after 30 s, and 7 after 100 s. Those became ready only when the traffic ended.
+Their sources stayed the same until the next fault, and no callee refused their calls. **Their own admission control refused the replayed reads, and the replay counted each as a failure**, for which its tolerance never grows.
+
+| Seconds 305 to 315, means per gateway | Gateways | Requests/s | Refused/s |
+|---|--:|--:|--:|
+| Warming up | 7 | 114 | 20.1 |
+| Ready, in the same zone | 23 | 1,348 | 0.5 |
+| In the other zones | 60 | 1,484 | 0.8 |
+
+The refusals held the replay near its minimum rate. Five gateways that had refused reads passed the proof anyway, and within 10 s they refused none, at 600 to 1,300 requests/s. So the refusals did not predict how a gateway would serve.
+The likely loop is that reads of cold callees exceed the limiter's latency target, in a cluster that reports congestion, and that 100 reads a second never warm those callees. The run has no figures per endpoint to confirm that.
+
+`ReplayAdmissionTest` joins the real limiter to the replay. One read in five is slow and reported, and no callee fails. It shows the same state: about 120 reads a second, of which 13 to 19% are refused.
+Twelve combinations of latency, seed and the source's late share ran once each.
+
+| Option | Result |
+|---|---|
+| No change | Ten were not ready after 600 s. The others took 61 and 69 s. |
+| **A read that the gateway itself sheds is late, and the tolerated excess of late reads doubles with the latency limit, up to the existing half.** | All were ready, after 19 to 44 s if 30% of the source's misses are late, and after 52 to 74 s if none is. |
+| The replay bypasses the limiter. | Not built. Nothing would hold back the replay of a whole zone in an overloaded cluster, once its latency limit has grown. |
+| The timeout returns. | Not built. It also admits a gateway that fails every read. |
+
+The cost is that a gateway which sheds up to half of its reads can become ready. The fix has not run on real machines.
+
 ## What remains
 
+- Until about 20 s after that zone resumed, a gateway answered fewer than 20 requests a second on average. In the second half of that time, more reads waited for admission than ran, and they count against the replay's outstanding reads. The fix does not shorten that phase.
 - Two thirds of the replayed reads belong to tenants that will not come to the zone. They fill its caches and cost the leaders reads. Only the balancer knows a request's home zone.
 - The ramp reacts to failures and to the mean latency, not to the 99th percentile.
 - Other load balancers have no such feedback, and rely on the replay alone.

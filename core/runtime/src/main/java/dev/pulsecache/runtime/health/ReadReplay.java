@@ -20,6 +20,9 @@ import java.util.function.Predicate;
  * <p>No more reads are outstanding than the rate needs if they are timely, so cold callees are not
  * overloaded even at the minimum rate. The latency limit grows with time, so a gateway that is
  * merely slow becomes ready in the end. One that fails more reads than the source never does.
+ *
+ * <p>A read that this gateway's own admission sheds is late, and no failure. Admission sheds slow
+ * reads of cold callees, and at the minimum rate it may not stop.
  */
 final class ReadReplay {
   /** Of the source's rate: about what each gateway gets once a third of them have returned. */
@@ -32,13 +35,13 @@ final class ReadReplay {
   /** So many timely steps in a row at the target rate complete the warm-up. */
   private static final int PROOF_STEP_COUNT = 6;
 
-  /** The latency limit doubles in each such interval after the first. */
+  /** The latency limit and the excess late share double in each such interval after the first. */
   private static final double LIMIT_DOUBLING_INTERVAL_NS = 15e9;
 
   private static final double MAX_LATENCY_LIMIT_NS = 10e9;
 
   /** The late share of a timely step, beyond that of the source's misses. */
-  private static final double MAX_EXCESS_LATE_SHARE = 0.02;
+  private static final double INITIAL_EXCESS_LATE_SHARE = 0.02;
 
   /** An overloaded source, half of whose misses are late, would otherwise let any step pass. */
   private static final double MAX_LATE_SHARE = 0.5;
@@ -81,6 +84,7 @@ final class ReadReplay {
   private int stepReadCount;
   private int stepLateCount;
   private int stepFailedCount;
+  private int stepShedCount;
   private int provenStepCount;
 
   /**
@@ -172,8 +176,13 @@ final class ReadReplay {
         key,
         outcome -> {
           outstandingCount--;
-          stepFailedCount += Failures.isAnswer(outcome.status()) ? 0 : 1;
           read.latencyNs = (double) (clock.getMonotonicNs() - nowNs);
+          if (Failures.isShed(outcome.status(), outcome.body())) {
+            // Above the latency limit, tick counts the read as late.
+            stepShedCount += read.latencyNs < latencyLimitNs ? 1 : 0;
+          } else if (!Failures.isAnswer(outcome.status())) {
+            stepFailedCount++;
+          }
         });
   }
 
@@ -186,10 +195,14 @@ final class ReadReplay {
     if (stepReadCount == 0) {
       return;
     }
-    double maxLateShare = Math.min(MAX_LATE_SHARE, 2 * baselineLateShare + MAX_EXCESS_LATE_SHARE);
+    double excessLateShare = INITIAL_EXCESS_LATE_SHARE * latencyLimitNs / ReadSampler.LATE_READ_NS;
+    double maxLateShare = Math.min(MAX_LATE_SHARE, 2 * baselineLateShare + excessLateShare);
     // The one extra read keeps chance from failing a small step.
-    if (stepLateCount > 1 + stepReadCount * maxLateShare
-        || stepFailedCount > 1 + stepReadCount * (sourceFailedShare + MAX_EXCESS_FAILED_SHARE)) {
+    double maxLateCount = 1 + stepReadCount * maxLateShare;
+    double maxFailedCount = 1 + stepReadCount * (sourceFailedShare + MAX_EXCESS_FAILED_SHARE);
+    // The source's failures include the reads that it sheds, so as many are not late here.
+    double lateShedCount = Math.max(0, stepShedCount + stepFailedCount - maxFailedCount);
+    if (stepLateCount + lateShedCount > maxLateCount || stepFailedCount > maxFailedCount) {
       ratePerS = Math.max(MIN_RATE_PER_S, ratePerS / 2);
       provenStepCount = 0;
     } else {
@@ -199,5 +212,6 @@ final class ReadReplay {
     stepReadCount = 0;
     stepLateCount = 0;
     stepFailedCount = 0;
+    stepShedCount = 0;
   }
 }

@@ -7,6 +7,7 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.runtime.call.Failures;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -18,8 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The source gets 1,000 reads a second, and is so overloaded that 60% of its misses are late. */
 class ReadReplayTest implements Clock {
   private static final List<CallKey> READS = List.of(new CallKey("shop.get_page", new byte[0]));
+  private static final Outcome ANSWER = createOutcome(Status.OK);
 
-  private record RunningRead(long endMs, Status status, Consumer<Outcome> responder) {}
+  private record RunningRead(long endMs, Outcome outcome, Consumer<Outcome> responder) {}
 
   private final Queue<RunningRead> runningReads = new ArrayDeque<>();
   private long nowMs;
@@ -37,31 +39,43 @@ class ReadReplayTest implements Clock {
   })
   void completesOnlyIfTheGatewayFailsNoMoreThanTheSource(
       Status status, int failedPercent, int sourceFailedPercent, boolean isExpectedToComplete) {
-    assertThat(runReplay(status, failedPercent, sourceFailedPercent, 0, 300_000))
+    assertThat(runReplay(createOutcome(status), failedPercent, sourceFailedPercent, 0, 300_000))
+        .isEqualTo(isExpectedToComplete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0, true", "70, 0, false", "100, 30, false", "70, 70, true"})
+  void countsReadsThatTheGatewayShedsAsLate(
+      int shedPercent, int sourceFailedPercent, boolean isExpectedToComplete) {
+    assertThat(runReplay(Failures.SHED, shedPercent, sourceFailedPercent, 0, 300_000))
         .isEqualTo(isExpectedToComplete);
   }
 
   @Test
   void keepsFewReadsOutstandingAtColdCallees() {
-    assertThat(runReplay(Status.OK, 0, 0, 1000, 15_000)).isFalse();
+    assertThat(runReplay(ANSWER, 0, 0, 1000, 15_000)).isFalse();
     assertThat(maxRunningCount).isEqualTo(5);
   }
 
   @Test
   void completesInTheEndIfTheGatewayIsMerelySlow() {
-    assertThat(runReplay(Status.OK, 0, 0, 1000, 120_000)).isTrue();
+    assertThat(runReplay(ANSWER, 0, 0, 1000, 120_000)).isTrue();
     assertThat(nowMs).isGreaterThan(60_000);
   }
 
   /** Returns whether the replay completes within {@code durationMs}. */
   private boolean runReplay(
-      Status failure, int failedPercent, int sourceFailedPercent, long latencyMs, long durationMs) {
+      Outcome failure,
+      int failedPercent,
+      int sourceFailedPercent,
+      long latencyMs,
+      long durationMs) {
     var replay =
         new ReadReplay(
             this,
             (_, responder) -> {
-              Status status = readCount++ % 10 * 10 < failedPercent ? failure : Status.OK;
-              runningReads.add(new RunningRead(nowMs + latencyMs, status, responder));
+              Outcome outcome = readCount++ % 10 * 10 < failedPercent ? failure : ANSWER;
+              runningReads.add(new RunningRead(nowMs + latencyMs, outcome, responder));
             },
             takeSample(sourceFailedPercent),
             0);
@@ -71,7 +85,7 @@ class ReadReplayTest implements Clock {
       maxRunningCount = Math.max(maxRunningCount, runningReads.size());
       while (!runningReads.isEmpty() && runningReads.element().endMs <= nowMs) {
         RunningRead read = runningReads.remove();
-        read.responder.accept(createOutcome(read.status));
+        read.responder.accept(read.outcome);
       }
     }
     return replay.isComplete();
