@@ -47,7 +47,7 @@ final class CheckedCoalescer {
 
     @Override
     public int getRank(Read read) {
-      return cluster.scenario.hasRanks() && read.sequence() % HIGH_RANK_PERIOD == 0 ? 1 : 0;
+      return read.sequence() % HIGH_RANK_PERIOD == 0 ? 1 : 0;
     }
 
     @Override

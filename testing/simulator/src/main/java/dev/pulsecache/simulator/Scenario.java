@@ -43,11 +43,6 @@ enum Scenario {
     return this == DEFAULT_LEASE_FAULTS || this == DEFAULT_LEASE_OUTAGES;
   }
 
-  /** Returns whether reads differ in criticality, which starts some executions earlier (R11). */
-  boolean hasRanks() {
-    return hasWitnesses();
-  }
-
   private static List<LeaseSettings> listScaledLeases(long maxLeaseNs) {
     LeaseSettings base = LeaseSettings.VERSION_1_DEFAULT;
     return LongStream.of(1, 2, 4)

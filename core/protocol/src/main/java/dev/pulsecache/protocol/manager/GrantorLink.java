@@ -177,7 +177,10 @@ public final class GrantorLink extends ProtocolLink {
         monitor.handlePong(pong, nowNs);
         renewLeaseIfDue(nowNs);
       }
-      case Frame.EndLease _ -> isLeased = false;
+      case Frame.EndLease _ -> {
+        isLeased = false;
+        reportShardOutage();
+      }
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       case Frame.Witness announcement -> peerWitness = announcement;
       case Frame.Zone zone -> monitor.setZone(zone.name());
@@ -372,8 +375,9 @@ public final class GrantorLink extends ProtocolLink {
     }
   }
 
+  /** R23: an announcement ends with the lease, because a link without one gets no updates. */
   private void reportShardOutage() {
-    int distance = manager.getShardOutageDistance();
+    int distance = isLeased ? manager.getShardOutageDistance() : Frame.ShardOutage.NONE;
     if (distance != sentOutageDistance && supportsVersion(ClusterVersion.V2)) {
       sentOutageDistance = distance;
       sendBatches(); // R23: reads stop waiting at this frame, so the resumptions precede it.

@@ -131,6 +131,21 @@ class FailoverLapseTest {
     assertThat(chain.gateway.awaitRenewal(VIEW, renewals::add)).isTrue();
   }
 
+  /** A link without a lease gets no updates, so its holder would keep the announcement. */
+  @Test
+  void announcementEndsWithTheLeaseAndReturnsWithTheNext() {
+    chain.advanceMs(1500);
+    assertThat(chain.gateway.hasShardOutage()).isTrue();
+
+    chain.gatewayToService.upstream.receive(new Frame.EndLease());
+    chain.runUntilIdle();
+    assertThat(chain.gateway.hasShardOutage()).isFalse();
+
+    chain.gatewayToService.upstream.receive(new Frame.ClockSample(chain.clock.nowNs));
+    chain.advanceMs(40);
+    assertThat(chain.gateway.hasShardOutage()).isTrue();
+  }
+
   private ScriptedLink connectToLeader(CallKey shard, long termId) {
     var link = new ScriptedLink(chain.service, shard);
     link.position = new StorePosition(termId, 0);
