@@ -95,5 +95,17 @@ Each level waited for a retry of up to 1.3 s, so that delay is now at most 320 m
 
 The second failure is older: 25,000 seeds of `long_lease_outages` had 15 failures of both kinds before. These counts are too small to show whether it became more frequent, and its cause was not traced. No seed had a stale read.
 
-Reads have ranks only in the two scenarios with the default lease, so that the other scenarios' regression seeds keep their meaning. With ranks in `long_lease_outages`, seed 149 of 5,000 failed the liveness check, and none did without.
-Its trace has a single read, 8 s after the last fault. Idle leases restarted, a `SHARD_OUTAGE` circled in a cyclic graph until its distance reached 17, and the read was not answered within 90 ms. It probably waited under R23; that is not fixed.
+### An announcement that outlived its outage
+
+With ranked reads in `long_lease_outages`, seed 149 of 5,000 failed the liveness check at b68f3ab2. At first, ranks were then limited to the scenarios with the default lease, which hid the failure. Every scenario has them now.
+
+The first guess was a `SHARD_OUTAGE` that circles in a cycle of idle services. The cycle only spread it. A holder had ended its lease (R19) during an outage, and a grantor sends no update on a link without a lease.
+Twelve seconds later, a read restarted the lease, the holder announced the old outage to its callers, and the read waited under R23. The grantor now answers `END_LEASE` with the end of its announcement.
+The holder cannot simply forget it, because an announcement may cross `END_LEASE`, and the two ends would then disagree for good. R23 affects only cost, so no safety argument changes.
+
+Seed 149 passes at b68f3ab2 with this fix, but its history differs, so `FailoverLapseTest` has the case as a script. With ranks, 30,000 seeds of `long_lease_outages` had no liveness failure, before or after the fix.
+They lost a result after an intermittent partition 11 times before it and 9 times after it, and that issue's test moved from seed 1397 of `outages` to seed 1976.
+
+**One seed of the build's range now fails the survival check:** in seed 246, a result returns under a second too late after a reset. No lease ends in that phase, so the fix only changed which outage the seed draws.
+The store has a lease of 1 s, and three holders above it have 4 s. A suspension lets each holder's lease limit advance to its own lease, and R6 then makes it wait about 3 s for the new link's deadline, one level after the other.
+That needs mixed leases, and has no small fix. It is an expected failure, and the range still requires every other check of that seed.
