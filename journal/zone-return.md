@@ -71,7 +71,11 @@ Twelve combinations of latency, seed and the source's late share ran once each.
 | The replay bypasses the limiter. | Not built. Nothing would hold back the replay of a whole zone in an overloaded cluster, once its latency limit has grown. |
 | The timeout returns. | Not built. It also admits a gateway that fails every read. |
 
-The cost is that a gateway which sheds up to half of its reads can become ready. The fix has not run on real machines.
+A second real run without the fix had 270 gateways and was overloaded. 45 of the zone's 90 were warming up after 100 s. They refused 58% of their reads in seconds 305 to 315, and the other zones' gateways 72%, but
+the baseline is the source's mean since the replay began, and each step of 250 ms must pass. That run showed a flaw in the first version of the fix (`84df7ce5`): if the source refused half of its reads, a gateway that refused all of them would have passed.
+The excess of shed reads now counts as a share of those that the source answers.
+
+The cost is that a gateway can become ready although it answers only half as large a share as its source. The fix has not run on real machines, and whether it suffices in such an overload is unknown.
 
 ## What remains
 

@@ -200,8 +200,10 @@ final class ReadReplay {
     // The one extra read keeps chance from failing a small step.
     double maxLateCount = 1 + stepReadCount * maxLateShare;
     double maxFailedCount = 1 + stepReadCount * (sourceFailedShare + MAX_EXCESS_FAILED_SHARE);
-    // The source's failures include the reads that it sheds, so as many are not late here.
-    double lateShedCount = Math.max(0, stepShedCount + stepFailedCount - maxFailedCount);
+    // Only reads that the source would have answered are late if shed, and they count as a share of
+    // those. Otherwise an overloaded source would let a gateway pass that sheds every read.
+    double excessShedCount = stepShedCount + stepFailedCount - maxFailedCount;
+    double lateShedCount = excessShedCount > 0 ? excessShedCount / (1 - sourceFailedShare) : 0;
     if (stepLateCount + lateShedCount > maxLateCount || stepFailedCount > maxFailedCount) {
       ratePerS = Math.max(MIN_RATE_PER_S, ratePerS / 2);
       provenStepCount = 0;

@@ -44,7 +44,14 @@ class ReadReplayTest implements Clock {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 0, true", "70, 0, false", "100, 30, false", "70, 70, true"})
+  @CsvSource({
+    "30, 0, true",
+    "70, 0, false",
+    "100, 30, false",
+    "70, 70, true",
+    "70, 60, true",
+    "100, 60, false"
+  })
   void countsReadsThatTheGatewayShedsAsLate(
       int shedPercent, int sourceFailedPercent, boolean isExpectedToComplete) {
     assertThat(runReplay(Failures.SHED, shedPercent, sourceFailedPercent, 0, 300_000))
