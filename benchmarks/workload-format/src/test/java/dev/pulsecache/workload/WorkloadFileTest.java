@@ -22,11 +22,16 @@ class WorkloadFileTest {
     try (Stream<Path> files = Files.walk(DIRECTORY)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".yaml")).toList()) {
         Matcher overlay =
-            Pattern.compile("# Overlay: pulse bench (\\S+)").matcher(Files.readString(file));
+            Pattern.compile("# Overlay: pulse bench ((\\S+\\.yaml ?)+)")
+                .matcher(Files.readString(file));
+        Stream<Path> bases =
+            overlay.find()
+                ? Stream.of(overlay.group(1).split(" "))
+                    .map(DIRECTORY::resolve)
+                    .takeWhile(base -> !base.getFileName().equals(file.getFileName()))
+                : Stream.empty();
         var read =
-            WorkloadFile.read(
-                overlay.find() ? List.of(DIRECTORY.resolve(overlay.group(1)), file) : List.of(file),
-                Overrides.NONE);
+            WorkloadFile.read(Stream.concat(bases, Stream.of(file)).toList(), Overrides.NONE);
         Workload copy = WorkloadFile.parse(read.mergedText(), Overrides.NONE).workload();
         assertThat(copy.name() + ".yaml").isEqualTo(file.getFileName().toString());
         assertThat(copy.tables()).isEqualTo(read.workload().tables());
