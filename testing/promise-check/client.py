@@ -47,6 +47,8 @@ STREAMS = [
 ]
 # It gives each counters instance more store entries than the 4,096 from which leases lapse in a failover (R9).
 LARGE_CACHE_STREAM = Stream("GET", ["get_wide"], COLD_KEYS[:4], 800, 600)
+# The ids make most of these miss at the gateway, and coalesce with reads of other ranks in their first call.
+RANKED_STREAM = Stream("GET", ["get_low_value", "get_high_value", "get_critical_value"], HOT_KEYS, 100, 600)
 # Files in the control directory. A worker also sends nothing while a file has the id of its gateway as its name.
 STOP_FILE, SURGE_FILE = "stop", "surge"
 # Stalled calls of one endpoint and key are throttled, so that other calls keep their rates.

@@ -12,10 +12,11 @@ import time
 from functools import partial
 
 from authentication import check_authentication
-from client import HOT_KEYS, FAN_OUT_KEYS, LARGE_CACHE_STREAM, STREAMS, read_final_state, scale_streams
+from client import HOT_KEYS, FAN_OUT_KEYS, LARGE_CACHE_STREAM, RANKED_STREAM, STREAMS, read_final_state, scale_streams
 from cluster import LEASE_S, TOOL_DIRECTORY, Cluster, compile_sources, find_library_classpath
 from history import check_answers, check_history, group_violations, select_operations
 from recording import format_hit_rate, print_phases, record_history, report_violations
+from shards import ManyShardCluster
 from zones import ZoneCluster
 
 WARM_UP_S = 12
@@ -91,7 +92,7 @@ def list_upgrade_steps(cluster):
 def create_schedule(cluster, options):
     schedule = [("warm-up", True, partial(time.sleep, WARM_UP_S)), ("no fault", False, partial(time.sleep, 5))]
     if options.mode == "strict":
-        steps = cluster.list_steps() if options.zones else list_steps(cluster)
+        steps = cluster.list_steps() if options.zones or options.many_shards else list_steps(cluster)
         steps = [step for step in steps if re.search(options.faults, step[0])]
         if options.upgrade_from:
             schedule += list_upgrade_steps(cluster)
@@ -102,11 +103,13 @@ def create_schedule(cluster, options):
 
 
 def create_cluster(directory, options):
-    compile_sources(directory, find_library_classpath(), TOOL_DIRECTORY / "CounterApplication.java")
+    compile_sources(directory, find_library_classpath(), *TOOL_DIRECTORY.glob("*Application.java"))
     application = {"class": "CounterApplication", "classpath": ["classes"]}
-    if not options.upgrade_from:  # The previous release rejects the field.
+    if not options.upgrade_from:  # The previous release rejects the field, and has no criticality.
+        application["class"] = "RankedApplication"
         application["trusted_calls"] = ["CounterApplication.delayInitialValue"]
-    cluster = (ZoneCluster if options.zones else Cluster)(directory, {
+    cluster_type = ZoneCluster if options.zones else ManyShardCluster if options.many_shards else Cluster
+    cluster = cluster_type(directory, {
         "application": application,
         "services": {name: {"instances": 2, "entry": name == "gateway"} for name in SERVICES},
         "store": {"shards": 2},
@@ -140,8 +143,10 @@ def parse_options():
                         help="start with the release that is installed in DIR, and upgrade it before the faults")
     parser.add_argument("--load-factor", type=float, default=1, help="multiplies every request rate except those of surges")
     parser.add_argument("--large-caches", action="store_true", help="add enough entries that leases lapse in a failover")
-    parser.add_argument("--zones", action="store_true",
-                        help="run three zones in network namespaces, with their own faults and no TLS; needs root")
+    topology = parser.add_mutually_exclusive_group()
+    topology.add_argument("--zones", action="store_true",
+                          help="run three zones in network namespaces, with their own faults and no TLS; needs root")
+    topology.add_argument("--many-shards", action="store_true", help="run 17 shards, with faults of single shards")
     parser.add_argument("--jvm-option", action="append", default=[], metavar="OPTION", help="for every process")
     options = parser.parse_args()
     options.plaintext |= options.zones
@@ -156,7 +161,8 @@ def main():
         if options.mode != "strict":
             cluster.enable_unsafe_mode(options.mode)
         gateways = cluster.list_processes(service="gateway")
-        streams = scale_streams(STREAMS + [LARGE_CACHE_STREAM] * options.large_caches, options.load_factor)
+        streams = STREAMS + [LARGE_CACHE_STREAM] * options.large_caches + [RANKED_STREAM] * (not options.upgrade_from)
+        streams = scale_streams(streams, options.load_factor)
         operations, phases, step_errors = record_history(cluster, gateways, streams, 2 * len(gateways),
                                                          create_schedule(cluster, options))
         cluster.run_pulse("cache", "off")
