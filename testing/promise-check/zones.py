@@ -142,6 +142,7 @@ class ZoneCluster(Cluster):
             create_step("drain zone", self.drain_zone, allows_errors=False),
             create_step("surge, partition zone",
                         lambda zone: self.run_surge(partial(self.drop_packets, both_directions, FAULT_S, zone))),
+            ("saturated leader", True, self.saturate_leader),
             ("two old disks", True, lambda: self.restart_with_old_disks(
                 [self.copy_disk(replica) for replica in self.list_processes(shard=0)[:2]])),
         ]
@@ -178,6 +179,15 @@ class ZoneCluster(Cluster):
             with pause_processes(self.list_zone(zone)):
                 time.sleep(0.35)
             time.sleep(0.05)
+
+    def saturate_leader(self):
+        """Lets shard 0's leader run for 10 ms in every 60 ms, so that it answers its followers but its calls queue."""
+        leader = self.find_process(shard=0, leader=True)
+        for _ in range(250):
+            with pause_processes([leader]):
+                time.sleep(0.05)
+            time.sleep(0.01)
+        print(*self.search_logs("calls keep queueing") or ["No leader handed over because of its queue"], sep="\n")
 
     def crash_zone(self, zone):
         self.kill_processes(self.list_zone(zone))
