@@ -86,6 +86,7 @@ def list_upgrade_steps(cluster):
         ("mixed: pause followers", True, partial(cluster.pause_matching_processes, 10, shard=0, leader=False)),
         ("mixed: crash leader", True, partial(cluster.crash_process, shard=1, leader=True)),
         *list_restarts(1),
+        ("finalize", False, partial(cluster.run_pulse, "upgrade", "finalize")),
     ]
 
 
