@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeds that violate the survival check. None has a stale read. */
+/** Seeds that violate the survival or the liveness check. None has a stale read. */
 class SimulationKnownIssuesTest {
   private static final long LOST_RESULT_SEED = 1976;
+  private static final long LATE_RESUMPTION_SEED = 8_004_242;
 
   /** A seed of {@code LONG_LEASE_OUTAGES} with three holders of 4 s above a store of 1 s. */
   static final long LATE_RESULT_SEED = 246;
@@ -29,6 +30,14 @@ class SimulationKnownIssuesTest {
       withExceptions = AssertionError.class)
   void resultsReturnInTimeAfterAResetWithMixedLeases() {
     assertNoViolation(Scenario.LONG_LEASE_OUTAGES, LATE_RESULT_SEED, LATE_RESULT_MESSAGE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A result can stay suspended for some time after the recovery's limit",
+      withExceptions = AssertionError.class)
+  void resultsResumeInTimeAfterShortFaults() {
+    assertNoViolation(Scenario.DEFAULT_LEASE_FAULTS, LATE_RESUMPTION_SEED, "suspended results");
   }
 
   private static void assertNoViolation(Scenario scenario, long seed, String message) {
