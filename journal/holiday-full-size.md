@@ -77,3 +77,50 @@ The lost checkout-seconds are those of the objective's 20 s. The report's `cost`
 
 **Two zones cannot carry this peak on these machines.** With three zones, the hosts were already 74% occupied: 37% by the servers, 32% by the network and 6% by steal. Two zones would need 111% even with warm caches.
 After the resume, 7 of the zone's 30 gateways were still warming up 100 s later. During both pauses, the gateways' admission limits rose tenfold, and inner services refused up to 20,000 calls a second.
+
+## Three fifths of the size
+
+The code of `ef144735`, 270 servers, 60 shards, 48 million rows, 1,803 processes, one run, 282 core-hours. It adds the handover of a saturated leader and the rule for overdue requests to the previous run's code.
+**No rate met the limits, and none of the 17 objectives was met.** All 28,648,126 replies were checked, with no violation. The method is that of the first table, and the limits are three fifths of its limits.
+
+| Phase | Took | Limit | Half / 90% / last host | Computing: requests, JIT, other | Sending | Disk | Stolen | Waiting, and for what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Start 1,803 JVMs | 47 s | 13 s | 22 / 30 / 47 s | 3, 27, 22% | 7% | 0% | 4% | 35%, on hosts that were ready | More work on slower machines: 8.6 processes against 6.7, and three times the steal |
+| Load 48 million rows | 100 s | 45 s, as at a fifth | 99 / 104 / 104 s | 6, 4, 4% | 9% | 1% | 9% | 68%, probably still for the slowest shard | Waiting for others |
+| Compile under traffic | 245 s | Not known | 70 / 100 / 245 s | 17, 12, 2% | 19% | 0% | 12% | 40%, for load, since the ramp was still low | Hosts with few processes but little idle time; not traced |
+| 91,000/s offered, cold | 0.28% errors | | Idle cores 1.3 / 0.6 / 0.2 | 24, 5, 3% | 26% | 1% | 12% | 33% | Slower machines: 1.2 cores stolen, round trips of 27 ms |
+| 216,000/s offered (60%) | 105,000/s served | 890,000/s | Idle cores 1.1 / 0.6 / 0.1 | 25, 3, 4% | 27% | 1% | 16% | **28%, while the gateways refused.** 106,000 requests waited for admission, and 86,000 handlers ran, most of them waiting for a call. | Slower machines: 2.0 cores stolen, round trips of 77 ms, at half the usual handler rate |
+| The same, a zone paused | 48,000/s served; 14.3 lost checkout-seconds | 590,000/s | Idle cores 1.8 / 0.7 / 0.2 | 13, 3, 3% | 18% | 0% | 13% | 52%, of which the paused zone is 33 | The same |
+| 360,000/s offered (the peak) | 95,000/s served | 890,000/s | Idle cores 1.0 / 0.5 / 0.3 | 26, 2, 3% | 29% | 1% | 14% | 28%, as at 60% | Slower machines with more work: 1.0 cores stolen, and 1.3 times the handler rate |
+| The same, a zone paused | 78,000/s served; 13.0 lost checkout-seconds | 590,000/s | Idle cores 1.4 / 0.6 / 0.2 | 16, 2, 3% | 21% | 0% | 10% | 49%, of which the paused zone is 33 | The same |
+| A typical read, at 216,000/s | 379 ms | 7 ms | | | | | | In the gateways' queues, and for calls | |
+| The slowest 1% of reads | 4,424 ms | 25 ms | | | | | | The same | |
+
+Of the small writes 96 to 99% succeeded, of the checkouts 86%, and of the three largest pages 9 to 15%. **The first run's cause is gone:** no leader sent more than 1,200 leases a second, no shard had more than three terms before the first fault, and a tenth as many handlers were stalled at 60%.
+The cluster still failed, at about the same rate per host.
+
+| At 60% of the peak | A fifth | Three fifths |
+|---|--:|--:|
+| Errors | 0.0005% | 52% |
+| Cores stolen: median host, 90% | 0.15, 0.63 | 0.37, 1.51 |
+| Round trip between kernels: median host, 98%, ms | 2.2, 15 | 5.9, 54 |
+| Hosts with a round trip above 25 ms | 0 of 90 | 16 of 270 |
+| Links per host; lease and clock frames per host and second | 140; 350 | 340; 680 |
+| Link timeouts a second | 1 | 690 |
+| Results resumed a second | 0 | 518,000 |
+| Changes of leader in the first 200 s | 0 | 16, of which 8 were handovers |
+
+## What stands in the way
+
+Work on speed stopped here, 8.5 times from the limit at three fifths and about 2.5 times at a fifth. The runs do not separate these causes, because each had other machines.
+
+1. **The slowest 6% of the hosts set the rate.** A large page calls dozens of instances, so nearly every one meets such a host, and admission then refuses the page for everyone. Moving keys away [made a zone's loss worse](saturated-hosts.md) in the simulation.
+   Hedging a call to a second instance, or ejecting a whole host by its round trip, was not built.
+2. **A late leader costs work in proportion to the caches.** With 60 leaders on such hosts, one is always late or changing. Half a million results a second were suspended and resumed, and 75,000 entries a second migrated, without any injected fault. A new leader's work per key
+   is also [the largest part of a failover](lease-extension.md). The handover of saturated leaders caused half of the changes, and no run shows whether it helps or harms.
+3. **The lease of 1.1 s may be too short for this size.** The last run that served a large load, 400,000 requests/s on 400 machines with a build of 0.3.0, had leases of 4 s. It also had no zones, no stored rows, three replicas and the padded codec, so it is no controlled comparison, **but a regression at this size is not excluded.**
+   The next run should change only `lease.duration`. If that cures it, the [liveness lease per process](short-leases.md#choosing-the-times) would keep the short wait for silent holders.
+4. **Packets cost as much as the servers.** Even at a fifth, where nothing collapsed, three zones were 74% occupied at the peak. Losing one needs either cheaper packets or about half as many.
+5. **Filling the caches takes minutes.** A cold request costs 25 to 60 calls, so no run here was warm: the fifth still made 3.6 calls per request at its end. An overloaded cluster fills more slowly, and stays overloaded.
+
+The simulation with `--cpu-steal` reproduces neither the link timeouts nor this failure, so it cannot choose among these yet. The three runs of this entry found no stale reply and no lost write.
