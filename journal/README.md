@@ -184,3 +184,5 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Restoring tests that had become less strict](restored-tests.md)
 - [An independent check of short leases, witnesses and majority restarts](short-lease-and-quorum-check.md)
 - [An independent check of zones, surges and shared polls](zones-and-shared-poll-check.md)
+- [An independent check of ranked work, narrow outages and the Raft adapter](final-check.md)
+- [Following the manual as a first-time user](newcomer-test.md)
