@@ -2,7 +2,8 @@
 # Measures the speed figures of docs/performance.md once. The servers are those of the checkout DIR;
 # the load, the search and the check are this checkout's. Needs jq, and for http-hits wrk and nginx.
 set -euo pipefail
-readonly ALL_PARTS=(storefront padding two-gateways off social-feed hotel-reservation cached-page http-hits)
+readonly ALL_PARTS=(storefront padding two-gateways off social-feed hotel-reservation cached-page http-hits
+  postgres postgres-off zones zone-faults instance-faults instance-churn)
 if [[ $# == 0 || $1 == -* ]]; then
   cat >&2 <<END
 Usage: $0 DIR [PART...] [-- OPTION...]
@@ -70,7 +71,31 @@ measure_cached_page() {
     "$REPORT_DIRECTORY"/cached-page-{default,padding}.json
 }
 
+# Prints one line per objective window. An exclamation mark follows each value that missed its limit.
+measure_objectives() {
+  run_bench "$@"
+  jq -r --arg part "$1" '
+    def round_hundredth: . * 100 | round / 100;
+    (.objectives | group_by(.window_s)[] | "  \(.[0].window_s | join("-")) s: " + (map(
+      (if .name == "max_error_share" then "\((.value // 0) * 100 | round_hundredth)% errors"
+        elif .name == "max_lost_checkout_seconds" then "lost \(.value // 0 | round_hundredth)"
+        else "\(.name | rtrimstr("_ms")) \(.value // 0 | round_hundredth)" end)
+      + (if .met then "" else "!" end)) | join(", "))),
+    "  \(.offered_rps | round)/s, \(.server_cpu_us_per_request | round) us, send delay p99 \(.send_delay_p99_ms | round) ms, \(.errors)",
+    "\($part) objectives_met \(.objectives | map(select(.met)) | length) of \(.objectives | length), \(.replies_checked) replies checked"
+    ' "$REPORT_DIRECTORY/$1.json"
+}
+
+measure_zone_faults() {
+  local rate_factor
+  # A rate factor of 1 is 4,000 requests/s.
+  rate_factor=$(jq -n "${ZONE_GOODPUT_RPS:-$(jq -e .goodput_rps "$REPORT_DIRECTORY/zones.json")} * 0.6 / 4000")
+  measure_objectives zone-faults "$storefront" "$workloads/zones/zone-faults-short.yaml" "${zone_options[@]}" \
+    --rate-factor "$rate_factor"
+}
+
 storefront=$workloads/pullwick-peak.yaml
+zone_options=(--zones 3 --zone-round-trip 2ms)
 for part in "${parts[@]}"; do
   case $part in
     storefront) measure_goodput "$part" "$storefront" --codec default --rate-factor 3 ;;
@@ -80,6 +105,16 @@ for part in "${parts[@]}"; do
     off)
       search_rate "$part" "$storefront" --codec default --mode off --rate-factor 0.25
       jq -r '"off error_limit_rps \(.error_limit_rps // 0 | round)"' "$REPORT_DIRECTORY/off.json"
+      ;;
+    postgres) measure_goodput "$part" "$storefront" "$workloads/pullwick-stored.yaml" --store postgres --rate-factor 2 ;;
+    postgres-off)
+      measure_goodput "$part" "$storefront" "$workloads/pullwick-stored.yaml" --store postgres --mode off --rate-factor 0.25
+      ;;
+    zones) measure_goodput "$part" "$storefront" "${zone_options[@]}" --rate-factor 3 ;;
+    zone-faults) measure_zone_faults ;;
+    instance-faults) measure_objectives "$part" "$storefront" "$workloads/pullwick-faults.yaml" ;;
+    instance-churn)
+      measure_objectives "$part" "$storefront" "$workloads/instance-churn.yaml" --min-instances 3 --shards 3 --rate-factor 4
       ;;
     cached-page) measure_cached_page ;;
     http-hits)
