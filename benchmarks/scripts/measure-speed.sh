@@ -30,6 +30,8 @@ while (($# > 0)) && [[ $1 != -- ]]; do
 done
 ((${#parts[@]} > 0)) || parts=("${ALL_PARTS[@]}")
 bench_options=("${@:2}")
+# pulse bench refuses --server-build in a run with faults.
+[[ $server_build == "$root" ]] || bench_options+=(--server-build "$server_build")
 : "${PROBE_COUNT:=5}" "${REPORT_DIRECTORY:=$(mktemp -d)}"
 mkdir -p "$REPORT_DIRECTORY"
 echo "Reports and logs are in $REPORT_DIRECTORY"
@@ -39,7 +41,7 @@ run_bench() {
   local report=$REPORT_DIRECTORY/$1.json log=$REPORT_DIRECTORY/$1.log
   shift
   rm -f "$report"
-  "$root/bin/pulse" bench --server-build "$server_build" --json "$report" "$@" "${bench_options[@]}" &>"$log" || true
+  "$root/bin/pulse" bench --json "$report" "$@" "${bench_options[@]}" &>"$log" || true
   if ! jq -e '(.violations | add) == 0 and .replies_checked == .replies_received' "$report" &>/dev/null; then
     tail -n 20 "$log" >&2
     return 1
