@@ -48,12 +48,8 @@ run_bench() {
   fi
 }
 
-search_rate() {
-  run_bench "$@" --find-goodput ${WARMUP_S:+--warmup "$WARMUP_S"}
-}
-
 measure_goodput() {
-  search_rate "$@" --probes "$PROBE_COUNT"
+  run_bench "$@" --find-goodput ${WARMUP_S:+--warmup "$WARMUP_S"} --probes "$PROBE_COUNT"
   jq -r --arg part "$1" '
     def round_tenth: . * 10 | round / 10;
     (.goodput_search.probes[] | select(.figures.end_s - .figures.start_s == 30)
@@ -62,6 +58,19 @@ measure_goodput() {
         + " write p99 \(.write_p99_ms | round_tenth) ms, \(.server_cpu_us_per_request | round) us,"
         + " \(.error_share * 100 | round_tenth)% errors"),
     "\($part) goodput_rps \(.goodput_rps // 0 | round), \(.replies_checked) replies checked"' "$REPORT_DIRECTORY/$1.json"
+}
+
+# Without the cache, the storefront misses the latency limits at every rate, so only errors bound it.
+measure_error_limit() {
+  run_bench "$@" --mode off
+  jq -r --arg part "$1" '
+    .timeline as $timeline
+    | [.objectives[] | select(.name == "max_error_share") | $timeline[.window_s[0]:.window_s[1]] as $seconds
+      | def get_mean(field): $seconds | map(field) | add / length | round;
+      . + {rate: get_mean(.offered_rps), p50: get_mean(.read_p50_ms), cpu: get_mean(.server_cpu_us_per_request)}] as $steps
+    | ($steps[] | "  \(.rate)/s: read p50 \(.p50) ms, \(.cpu) us, \(.value * 10000 | round / 100)% errors"),
+      "\($part) error_limit_rps \($steps | map(select(.met).rate) | max // 0), \(.replies_checked) replies checked"
+    ' "$REPORT_DIRECTORY/$1.json"
 }
 
 measure_cached_page() {
@@ -101,16 +110,13 @@ zone_options=(--zones 3 --zone-round-trip 2ms)
 for part in "${parts[@]}"; do
   case $part in
     storefront) measure_goodput "$part" "$storefront" --codec default --rate-factor 3 ;;
-    padding) measure_goodput "$part" "$storefront" --codec padding --rate-factor 3 ;;
+    padding) measure_goodput "$part" "$storefront" --codec padding --rate-factor 5 ;;
     two-gateways) measure_goodput "$part" "$storefront" "$workloads/two-gateways.yaml" --codec default --rate-factor 3 ;;
-    social-feed | hotel-reservation) measure_goodput "$part" "$workloads/$part.yaml" --codec default ;;
-    off)
-      search_rate "$part" "$storefront" --codec default --mode off --rate-factor 0.25
-      jq -r '"off error_limit_rps \(.error_limit_rps // 0 | round)"' "$REPORT_DIRECTORY/off.json"
-      ;;
+    social-feed | hotel-reservation) measure_goodput "$part" "$workloads/$part.yaml" --codec default --rate-factor 2.5 ;;
+    off) measure_error_limit "$part" "$storefront" "$workloads/pullwick-steps.yaml" --rate-factor 0.08 ;;
     postgres) measure_goodput "$part" "$storefront" "$workloads/pullwick-stored.yaml" --store postgres --rate-factor 2 ;;
     postgres-off)
-      measure_goodput "$part" "$storefront" "$workloads/pullwick-stored.yaml" --store postgres --mode off --rate-factor 0.25
+      measure_error_limit "$part" "$storefront" "$workloads"/pullwick-{stored,steps}.yaml --store postgres --rate-factor 0.06
       ;;
     zones) measure_goodput "$part" "$storefront" "${zone_options[@]}" --rate-factor 3 ;;
     zone-faults) measure_zone_faults ;;
