@@ -57,7 +57,7 @@ for connections; that was not tried on real machines.
 
 ## Full size
 
-`8c433d3` held 400,000 requests/s on 400 machines for 235 s, through the [faults of the run](../docs/performance.md#full-size). `e747cd8` had collapsed at 330,000. The simulation had predicted
+`8c433d3` held 400,000 requests/s on 400 machines for 235 s, through the [faults of the run](earlier-figures.md#full-size). `e747cd8` had collapsed at 330,000. The simulation had predicted
 3.48 to 3.90 calls, 8.4 to 9.0 frames and 295,000 links; the run had 3.66, 8.64 and 296,444. It had predicted 80,000 failures for the slow leader's host, where the run had 188.
 
 Read p99 is twice its target. At second 290, summed over the server hosts:

@@ -1,7 +1,7 @@
 # HTTP server
 
 The target was 1.5x the hits per core of nginx and 2x those of Varnish. The second is met and the first is not; the figures are in
-[performance.md](../docs/performance.md#http-hits).
+[earlier-figures.md](earlier-figures.md#http-hits).
 
 ## Design
 

@@ -56,7 +56,7 @@ scheduling group, so it does nothing for other containers.
 On 32 cores, `bbd5570` met 14 of 16 objectives in each of three runs. It halved the slowest write after the crash, and left read p99 at 69 to 138 ms. After the pause, read p99 was 573 to 967 ms, where `b34532f` had 84 to 206. Within one second, p99 and the maximum
 were nearly equal, as if all reads had passed one queue. The suspect is the gateways' admission queue, because stalls still lowered the limit in that commit. This is not confirmed: the simulation gave 116 ms for it.
 After `8d42e6f`, the two runs with one gateway had 103 and 107 ms, and the limit stayed above the slots in use throughout the pause.
-On 32 cores, `0b6aae3` then met [every objective](../docs/performance.md#failures-at-peak). It also has the trap limits and core sharing, and these were not measured apart.
+On 32 cores, `0b6aae3` then met [every objective](earlier-figures.md#failures-at-peak). It also has the trap limits and core sharing, and these were not measured apart.
 
 **Wrong guess: blocked requests take the last slot before a timely answer can raise the limit.** Raising it from 80% of the slots on changed nothing in those two runs.
 

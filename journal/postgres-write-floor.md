@@ -119,4 +119,4 @@ Also without a measurable gain, in 5 rounds each: waits without a timer, not wai
 
 ## Result
 
-[performance.md](../docs/performance.md#spring-boot) has the table. All three targets are missed.
+[earlier-figures.md](earlier-figures.md#spring-boot) has the table. All three targets are missed.

@@ -1,6 +1,6 @@
 # Scaling to many machines
 
-All runs are `pullwick-peak.yaml` on virtual machines with a tunnelled network; see [Performance](../docs/performance.md#several-machines).
+All runs are `pullwick-peak.yaml` on virtual machines with a tunnelled network; see [earlier-figures.md](earlier-figures.md#several-machines).
 Each configuration ran once, and other work landed between runs, so no gain below is isolated exactly.
 
 ## 25 machines: the store's budget

@@ -9,7 +9,7 @@ The target was the latency of two nginx hops. Waking a thread costs tens of micr
 ([links.md](links.md)), so a blocking HTTP client, with two hand-offs per request, would have used most of that. The client is
 therefore on the main event loop, and the loop resumes the handler's virtual thread itself. Outbound calls complete through a
 callback on the loop. A message's encoding is its HTTP text, so a hit sends the cached bytes without parsing them. The
-first measurement met the target ([performance.md](../docs/performance.md#sidecar)), and nothing was tuned. With 1 MiB responses the sidecar
+first measurement met the target ([earlier-figures.md](earlier-figures.md#sidecar)), and nothing was tuned. With 1 MiB responses the sidecar
 often uses more CPU than the nginx hops; that was not profiled.
 
 ## Safety decisions

@@ -43,7 +43,7 @@ returns within 40 ms. That is a lower bound: 45 real hosts sent about 640,000 pa
 | Option | Outcome |
 |---|---|
 | Hold frames that nobody waits for | Not built: 1% of the packets, for up to 50 ms of lease at each level. |
-| One connection per pair of hosts | Not built. At 100 µs a packet it saves 43 or 23 µs per write. But processes cannot share a socket, and a relay at each end adds two local hops, which [cost](../docs/performance.md#links-and-tls) 21 to 99 µs unbatched. A relay's failure would also close every link of its host. |
+| One connection per pair of hosts | Not built. At 100 µs a packet it saves 43 or 23 µs per write. But processes cannot share a socket, and a relay at each end adds two local hops, which [cost](earlier-figures.md#links-and-tls) 21 to 99 µs unbatched. A relay's failure would also close every link of its host. |
 | Batch responses too, 3 ms apart | Not kept. Writes between hosts fell from 4.40 to 4.27 per request, with no less CPU time in the processes. At 130,000/s it served 1.5% more. It holds bodies outside flow control, and its delay counts as transit time in admission. |
 
 ## Pure acknowledgements
