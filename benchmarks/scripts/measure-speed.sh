@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
 # Measures the speed figures of docs/performance.md once. The servers are those of the checkout DIR;
-# the load, the search and the check are this checkout's. Needs jq, and for http-hits wrk and nginx.
+# the load, the search and the check are this checkout's. Needs jq, for http-hits wrk and nginx,
+# and for the postgres parts PostgreSQL.
 set -euo pipefail
 readonly ALL_PARTS=(storefront padding two-gateways off social-feed hotel-reservation cached-page http-hits
   postgres postgres-off zones zone-faults instance-faults instance-churn)
 if [[ $# == 0 || $1 == -* ]]; then
   cat >&2 <<END
 Usage: $0 DIR [PART...] [-- OPTION...]
-Parts: ${ALL_PARTS[*]}. Default: all, in about 40 minutes.
+Parts: ${ALL_PARTS[*]}. Default: all, in about 90 minutes.
 Each OPTION goes to pulse bench. These variables may be set in the environment:
   WARMUP_S          The warm-up of a search, in seconds. Default: the workload's.
   PROBE_COUNT       The probes of 30 s that follow it. Default: 5.
+  ZONE_GOODPUT_RPS  The goodput of which zone-faults offers 60%. Default: that of the part zones in REPORT_DIRECTORY.
   REPORT_DIRECTORY  Receives each part's JSON report and log. Default: a new temporary directory.
 END
   exit 2
