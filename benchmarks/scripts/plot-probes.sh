@@ -23,7 +23,7 @@ set multiplot layout 1, 2
 set grid linecolor "gray80"
 set xlabel "Thousand requests/s"
 set xrange [0:*]
-set key bottom left reverse Left
+set key top right
 set for [i = 1:4] linetype i linecolor word("#d55e00 #0072b2 #009e73 #cc79a7", i) pointtype 3 + 2 * i pointsize 0.7
 set title "Read p99, ms"
 set logscale y 2
