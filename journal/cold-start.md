@@ -58,6 +58,24 @@ Its 503s of the cold start did not recur, before or after the change, so the run
 Waiting for idle compilers was not enough. In a cluster of 45 JVMs on nine cores, the replicas started first, became idle, and began just before the traffic. Their warm-ups then lasted 58 to 73 s, while the replicas used 2.5 cores and up to half of the requests failed.
 The warm-up now also pauses four times as long as each term took. That was not measured alone. A low priority was rejected, because a thread that waits for a core delays the safepoints of the whole replica.
 
+## The cost in the second minute
+
+[Two runs on a saturated machine](one-limiter.md#haproxy-on-cores-of-its-own) suggested a regression. So two builds at a time ran `overload-small.yaml`, each with four cores for the servers and two for the generator, and the cores were swapped between runs.
+The machine's other cores were busy. Two pairs ran the whole workload, and the others its first 86 s. The last three rows change one line of ef144735. Every run is listed, and none had a violation.
+
+| Build | Failed in the first 60 s, thousands | 90% served from second | Failed at 0.9 times the capacity (60 to 70 s), % | Successes/s at 1.3 times | Its read p99, ms |
+|---|---|---|---|---|---|
+| Before (99afa1ce) | 52, 51, 70, 72, 65 | 32, 36, 37, 40, 40 | 0, 0, 0, 0, 2 | 6,249 to 6,409 | 75, 78, 182, 79, 77 |
+| **After (ef144735)** | 22, 21, 31, 17, 28, 26, 21 | 12, **46**, 20, **45**, **50**, **48**, 39 | **8, 9, 10, 9, 9, 11, 11** | **5,797 to 6,027** | 82, 81, 126, 79, 93, 114, 168 |
+| C2 at its usual priority for a minute | 67, 52, 57 | 38, 32, 38 | 5, 3, 5 | 6,017 to 6,160 | 86, 94, 75 |
+| C2 at nice 5 for a minute | 40, 42, 44 | 39, 28, 29 | 9, 5, 5 | 5,867 to 6,105 | 88, 75, 80 |
+| No leader warm-up | 24, 28 | 16, 23 | 1, 0 | 6,192, 6,197 | 80, 79 |
+
+The read p99 of 541 ms did not recur. But **the second minute is worse than before**, mostly because of the postponed leader warm-up. It used to run during the cold start, and now takes its CPU time afterwards, when single seconds fail more than 10% again.
+In the two whole runs, successes at 2 times the capacity (92 to 107 s) were 3 to 4% lower. At 4 times (114 to 129 s) they were equal within 1%, so no lasting loss was seen.
+
+Nothing was reverted. The first 85 s failed 40,000 to 53,000 requests, against 63,000 to 85,000 before, and both other priorities failed at least 60,000. Without the warm-up, a [failover is slower](leader-warm-up.md).
+
 ## On 450 machines
 
 In the first 10 s of traffic, the compilers used 545 of about 930 cores. Another 800 cores appeared to go to unnamed threads, but that was an error of the sampler: a loop's thread is renamed at its first takeover, and its whole history was counted again.

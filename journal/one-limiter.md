@@ -60,7 +60,7 @@ At 2 times, the proxy no longer costs any write. At 4 times, the first 2 s fille
 From then on read p99 was 77 to 108 ms, as without the proxy. One gateway also reached its limit of 7,500 connections, because the servers had inherited the generator's limit of 10,000 open files. That explains the 803 broken requests; why the other writes failed was not traced.
 
 **Both runs are worse than the table above until second 85.** The cold start still refused 5 and 15% at second 60, and the latency at 1.3 times stayed at its level until the load first fell. That fits item 5 below.
-The cause of the longer cold start is unknown: no earlier commit ran under the same conditions, so slower cores and a regression cannot be told apart.
+[A comparison under equal conditions](cold-start.md#the-cost-in-the-second-minute) did not reproduce that latency, but found that the postponed leader warm-up costs capacity in the second minute.
 
 ## Simulation
 
