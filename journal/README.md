@@ -132,6 +132,8 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Encoding and decoding plain types without Jackson](compiled-json.md)
 - [A faster default codec from libraries](codec-libraries.md)
 - [Goodput with library codecs](library-codec-goodput.md)
+- [The final figures](final-figures.md)
+- [Figures of earlier builds](earlier-figures.md)
 
 ## PostgreSQL, Spring, gRPC and the sidecar
 
