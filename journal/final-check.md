@@ -38,9 +38,25 @@ Each row is one run. A commit names the product; the check itself had the additi
 | 6c3adbed | Upgrade from 2d9a8184 with TLS, faults during and after it | 711,861 | 51,606 | **Failed** for two reasons in the check, see below. |
 | 6c3adbed | Spring Boot with PostgreSQL | 234,695 | 5,849 | Passed |
 | ef144735 | 12 cores of its own, the full rate, TLS and default JVMs: mode switch, drains, failovers and surges | 1,744,501 | 113,019 | Passed. The mode switch failed no request. |
+| 7ac0dd9b | `PostgresTracker` with PostgreSQL | 186,939 | 4,683 | Passed |
+| 7ac0dd9b | The sidecar with PostgreSQL | 196,939 | 4,898 | Passed |
+| a32239bf | The upgrade again, now finalized, and growth to five replicas | 830,099 | 58,288 | **Failed** with `failed_request`: 13 writes got 504 from 2d9a8184, see below. |
 
-In the upgrade, 36 writes got 504 in the phase `no fault`, while only 2d9a8184 ran. That release answers a failed expectation with 504, where the check expects 503.
-And `pulse store add-replicas` refused to run, as documented, because the check had not finalized the upgrade. It now does.
+In the two upgrades, 36 and 13 writes got 504 in the phase `no fault`, while only 2d9a8184 ran. That release answers a failed expectation with 504, where the check expects 503.
+In the first, `pulse store add-replicas` also refused to run, as documented, because the check had not finalized the upgrade. It now does.
+
+## After the last fixes
+
+These runs used commit **483f274c**, whose product code equals that of a32239bf. Two ran at a time on the 20 cores, with little other work, at 30% of the request rate.
+
+| Run | Requests | Writes | Hits | Result |
+|---|--:|--:|--:|---|
+| All 36 faults of two shards | 1,545,382 | 106,442 | 604,886 | Passed |
+| Three zones, large caches, 15 faults | 921,514 | 58,096 | 296,832 | Passed |
+| 17 shards, large caches, 7 faults | 630,208 | 49,790 | 278,958 | Passed |
+
+With 17 shards, repeated failovers and the pause or crash of each leader in turn failed no request. While an outage widened and narrowed, with one shard paused for up to 4 s,
+154 reads got 504. The check permits that during a fault, and the earlier run had none. Its cause was not traced.
 
 ## Simulator
 
@@ -50,10 +66,12 @@ No seed violated freshness, audit, nondeterminism, memory or leak invariants. Th
 |---|---|--:|--:|
 | 1c009ddf | 10,000 from 7,000,000 | 11 | 1 |
 | ef144735 | 40,000 from 8,000,000 | 44 | 3 |
+| a32239bf | 30,000 from 9,000,000 | 25 | 4 |
 
 Neither kind is new. On the first range, `outages` and `default_lease_outages` had 14 late survivals at 99afa1ce and 10 at 1c009ddf, and both commits failed the same liveness seed.
 On the second, `faults` and `default_lease_faults` had one late recovery at 99afa1ce and three at ef144735, which is too few to compare.
-Of those three, two were a result that stayed suspended for 0.5 and 1.4 s beyond the limit. `SimulationKnownIssuesTest` has one of them. The other seeds had a read that took over 90 ms after the recovery; its cause was not traced.
+Of those three, two were a result that stayed suspended for 0.5 and 1.4 s beyond the limit. `SimulationKnownIssuesTest` has one of them.
+All four of the third range were of that kind, and at most 0.6 s late. The other two liveness seeds had a read that took over 90 ms after the recovery; its cause was not traced.
 
 ## Review of the changes
 
@@ -69,6 +87,9 @@ Of those three, two were a result that stayed suspended for 0.5 and 1.4 s beyond
 | Exit records | A witness finds an unlocked record of a live process. | The file gets its final name only after it is locked. A crash in between leaves a small `new-` file that nothing deletes. |
 | Slower poll of the overrides | A stale result follows from an override that arrives late. | Every mode keeps every promise. But above 200 instances, an audit failure stops the other instances' caching later: after 80 s on average with 2,500. The manual says so. |
 
+Commit b784f187 also changed `SimulationTest`, which now expects seed 246 of `long_lease_outages` to be at most 1 s late. Its safety checks are as strict as before, because the simulator reports
+that violation only after all others have passed. Its time limit is not: that seed, one of 400, passed before and now has a second more. The same kind of failure occurs at 99afa1ce with other seeds.
+
 ## Promises
 
 | Promise | Verdict |
@@ -79,7 +100,7 @@ Of those three, two were a result that stayed suspended for 0.5 and 1.4 s beyond
 | P4: results of a failed process end with its lease | Held in pauses, crashes and partitions, while clients kept reading at the affected gateway. |
 | P5: writes may wait and reads may miss, but neither is stale | Held, also in overloads with failovers. |
 | 503 means no effect; a write applies at most once; a batch is atomic | Held for every batch, each of which counts its applications. |
-| A drain or a mode switch fails no request | Held, except for the one mode switch on overloaded cores. |
+| A drain or a mode switch fails no request | Held, except for the one mode switch on overloaded cores. It passed in both later runs. |
 | `expireAt` and `markUncacheable` | Held. |
 | No false audit alarm | Held with every hit audited. |
 | TLS admits only cluster certificates | Held in the runs with TLS. |
