@@ -14,7 +14,7 @@ FAULT_S = 8
 
 
 def get_host(zone_index):
-    return f"10.77.{zone_index}.2"
+    return f"10.42.{zone_index}.2"
 
 
 def get_zone(zone_index):
@@ -74,14 +74,14 @@ class ZoneCluster(Cluster):
         run_command("sysctl", "net.ipv4.ip_forward=1")
         run_command("nft", "add table ip faults; add chain ip faults forward { type filter hook forward priority 0; }")
         for index in range(ZONE_COUNT):
-            zone, router = get_zone(index), f"10.77.{index}.1"
+            zone, router = get_zone(index), f"10.42.{index}.1"
             namespace = self.get_namespace(zone)
             run_command("ip", "netns", "add", namespace)
             self.cleanups.callback(run_command, "ip", "netns", "delete", namespace)
             run_command("ip", "-batch", "-", input=f"link add {zone} type veth peer name eth0 netns {namespace}\n"
                         f"address add {router}/24 dev {zone}\nlink set {zone} up\n")
             run_command("ip", "-netns", namespace, "-batch", "-", input=f"address add {get_host(index)}/24 dev eth0\n"
-                        f"link set eth0 up\nlink set lo up\nroute add 10.77.0.0/16 via {router}\n")
+                        f"link set eth0 up\nlink set lo up\nroute add 10.42.0.0/16 via {router}\n")
 
     def create_command(self, *arguments):
         return [self.installation_directory / "bin/pulse", *arguments, "--config", self.directory / "cluster.yaml"]
