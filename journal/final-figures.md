@@ -61,6 +61,29 @@ The overlay is `zones/zone-faults-short.yaml`, and the build `45d88f91`. A pair 
 After a pause or a crash, requests failed for one or two seconds, and for five in run 1's pause. A slow or cut-off zone raised the busy cores from 14 to about 22, and reads took up to 4.5 s for about 8 s. The generator's send delay then reached 1.1 to 1.8 s, which
 [counted against the checkouts](critical-work-first.md#the-generators-send-delay). The crashed zone's restart ended 6 to 9 s after the traffic, so its complete return was not measured.
 
+### The last build
+
+Three more runs had `b0327949`, the same rate, and `--duration 270`, which shortens only the last window. The crashed zone's restart ended at 293 s.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before any fault | 75, 0 | 46, 0 | 69, 0 |
+| Pause: lost checkout-seconds | 0.37 | 0.62 | 0.50 |
+| Outage; return | 38, 0; 61, 0 | 42, 0; 83, 0 | 34, 0; 70, 0 |
+| Slow zone: lost checkout-seconds | 1.13 | 1.13 | 0.85 |
+| Outage; return | **119**, 0; 62, 0 | 44, 0; 39, 0 | 45, 0; 29, 0 |
+| Partition: lost checkout-seconds | 1.28 | 0.99 | 1.13 |
+| Outage; return | **111**, **4.70**; **105**, **0.78** | **105**, **1.61**; 82, **0.13** | **146**, **1.63**; 47, 0.10 |
+| Crash: lost checkout-seconds | 0.27 | 0.27 | 0.40 |
+| Outage; restart | 35, 0; 23, 0 | 31, 0; 25, 0 | 44, 0; 29, 0 |
+| Objectives met, of 22 | 17 | 19 | 20 |
+| Lost checkout-seconds in `cost` | 0.69, 1.74, 2.82, 0.32 | 0.92, 1.90, 2.24, 0.32 | 0.46, 1.40, 2.49, 0.56 |
+| Replies | 1,755,160 | 1,857,832 | 1,837,990 |
+| Steal, s | 47 | 2 | 2 |
+
+The slow zone now stays within 2 lost checkout-seconds. Part of that gain is the harness's, whose generator now sends checkouts first. **The partition became worse:** 5 to 33% of the requests failed in each of its first 10 s, and every run missed the
+outage's limits. The read p99 before any fault also rose, from 16 to 20 ms in the undisturbed runs to 46 to 69 ms. The two builds did not alternate, and neither change was traced.
+
 ## Instance churn
 
 One run of `45d88f91` at 16,030 requests/s, with 5 s of steal time, had a read p99 of 1,278 ms, a write p99 of 295 ms, a slowest write of 795 ms, and 0.10% errors, around the gateway's kill. It met only the error limit.
@@ -72,7 +95,7 @@ A link marks a figure that was not measured again here.
 
 | Area | Target | Result | Outcome |
 |---|---|---|---|
-| Zones | Every limit of four faults, in three runs of three | Pause and crash in three runs; the slow zone and the partition in one each | Missed |
+| Zones | Every limit of four faults, in three runs of three | Pause and crash in three runs, the slow zone in two, and the partition in none | Missed |
 | Failed instances | Churn: write p99 100 ms, read p99 50 ms | 295 ms, 1,278 ms | Missed |
 | | A write waits 0.5 s for a killed process | 795 ms | Missed |
 | | 1.2 s for a silent one | [1,098 ms](exit-witness.md#measurements) on a small graph; [2,638 ms](short-leases.md#the-storefronts-fault-campaign) in the storefront's campaign | Missed |

@@ -24,7 +24,7 @@ set grid linecolor "gray80"
 set xlabel "Thousand requests/s"
 set xrange [0:*]
 set key top right
-set for [i = 1:4] linetype i linecolor word("#d55e00 #0072b2 #009e73 #cc79a7", i) pointtype 3 + 2 * i pointsize 0.7
+set for [i = 1:4] linetype i linecolor rgb word("#d55e00 #0072b2 #009e73 #cc79a7", i) pointtype 3 + 2 * i pointsize 0.7
 set title "Read p99, ms"
 set logscale y 2
 plot for [label in labels] label using 1:2 title label, 25 linecolor "black" dashtype 2 title "Limit"
