@@ -468,7 +468,6 @@
                 </includes>
                 <excludes>
                   <exclude>dev.pulsecache.api.internal</exclude>
-                  <exclude>dev.pulsecache.runtime.integration.IntegrationContext#disableThreadChecks()</exclude>
                 </excludes>
                 <overrideCompatibilityChangeParameters>
                   <!-- Only the runtime implements contexts, stores and the registry. -->

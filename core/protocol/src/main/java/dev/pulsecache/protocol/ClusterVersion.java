@@ -17,12 +17,15 @@ public enum ClusterVersion {
   V1(/* wireVersion= */ 3, /* replicationVersion= */ 4, /* diskFormat= */ 4),
 
   /** Adds the announcement of versions, and the type stamps of rows. */
-  V2(/* wireVersion= */ 4, /* replicationVersion= */ 5, /* diskFormat= */ 5);
+  V2(/* wireVersion= */ 4, /* replicationVersion= */ 5, /* diskFormat= */ 5),
+
+  /** The formats that follow commit 6b072c2a, which has {@link #V2}. */
+  V3(/* wireVersion= */ 5, /* replicationVersion= */ 6, /* diskFormat= */ 6);
 
   /** The version of a process until it learns of a later one. */
   public static final ClusterVersion OLDEST = V1;
 
-  public static final ClusterVersion LATEST = V2;
+  public static final ClusterVersion LATEST = V3;
 
   // Each of these rises with each version, so that it makes an older release refuse.
   private final int wireVersion;

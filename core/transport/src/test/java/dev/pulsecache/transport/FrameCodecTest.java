@@ -166,7 +166,7 @@ class FrameCodecTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 3, 3", "2, 3, 3", "4, 9, 4", "5, 9,", "1, 2,"})
+  @CsvSource({"3, 3, 3", "2, 3, 3", "4, 4, 4", "4, 9, 5", "6, 9,", "1, 2,"})
   void acceptsPeerThatSharesAWireVersion(int minVersion, int maxVersion, Integer expectedVersion) {
     ByteBuf handshake = Unpooled.buffer();
     new Handshake("shop", "cart-0").encode(ClusterVersion.OLDEST, handshake);

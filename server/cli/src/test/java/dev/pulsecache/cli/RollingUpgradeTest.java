@@ -50,7 +50,7 @@ final class RollingUpgradeTest {
       assertThat(refusal.exitStatus()).isOne();
       assertThat(refusal.errorOutput()).contains(otherIds).doesNotContain(firstIds);
       cluster.restartProcesses(current, otherIds);
-      assertClusterVersion(1);
+      assertClusterVersion(2);
 
       cluster.restartProcesses(released, cluster.listIds());
       cluster.restartProcesses(current, cluster.listIds().reversed());
@@ -59,7 +59,7 @@ final class RollingUpgradeTest {
       current.getOutput("upgrade", "finalize");
       current.getOutput("upgrade", "finalize");
       cluster.restartProcesses(current, List.of("store-0-0", "ledger-0"));
-      assertClusterVersion(2);
+      assertClusterVersion(3);
       assertReleaseIsRefused();
       cluster.verifyHistory();
     }
@@ -83,12 +83,12 @@ final class RollingUpgradeTest {
 
   private void assertReleaseIsRefused() throws Exception {
     assertThat(released.runCommand("store", "backup", "backup").errorOutput())
-        .contains("the cluster version is 2");
+        .contains("the cluster version is 3");
 
     current.getOutput("stop", "store-1-2");
     assertThat(current.runCommand("upgrade", "finalize").errorOutput())
         .contains("store-1-2 did not answer");
-    assertThat(released.runCommand("start", "store-1-2").errorOutput()).contains("format=5");
+    assertThat(released.runCommand("start", "store-1-2").errorOutput()).contains("format=6");
 
     Files.move(directory.resolve(".pulse/data/store-1-2"), directory.resolve("finalized-data"));
     Path log = directory.resolve("refused.log");
@@ -105,11 +105,11 @@ final class RollingUpgradeTest {
               () ->
                   assertThat(log)
                       .content()
-                      .contains("pulse-replication/5", "supports wire versions 4 to 4"));
+                      .contains("pulse-replication/6", "supports wire versions 5 to 5"));
     } finally {
       replica.destroyForcibly().waitFor();
     }
     current.getOutput("start", "store-1-2");
-    assertThat(directory.resolve(".pulse/data/store-1-2/identity")).content().contains("format=5");
+    assertThat(directory.resolve(".pulse/data/store-1-2/identity")).content().contains("format=6");
   }
 }
