@@ -3,6 +3,8 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.store.StoreCluster;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
@@ -54,6 +56,47 @@ final class CompositeKeyTest extends TrackerTestBase {
     var query = new Query(sql, parameter);
     assertStaysCached(query, UNRELATED_WRITE);
     assertFresh(query, before, write, after);
+  }
+
+  /** Between its two key queries, the shop grows beyond the limit of values, by ungranted rows. */
+  @Test
+  void joinOfTwoLevelsKeepsItsDependencyWhileOtherRowsAreInserted() throws SQLException {
+    commitSql(
+        """
+        CREATE TABLE products (id int PRIMARY KEY, price_id int); SELECT pulse.track_table('products');
+        INSERT INTO products VALUES (1, 1), (2, 2);
+        INSERT INTO stock SELECT 3, item, NULL, 1 + item / 1090 FROM generate_series(101, 1090) AS item;
+        ALTER TABLE stock DROP day
+        """);
+    String sql =
+        "SELECT cents FROM stock JOIN products ON products.id = level JOIN prices ON prices.id = price_id WHERE shop = ? AND item = 1090";
+    String indexOrderSql = "SET enable_seqscan = off; SET enable_bitmapscan = off";
+    cacheQuery(new Query(sql, "int:1").withSetup(indexOrderSql));
+    Query query = new Query(sql, "int:3").withSetup(indexOrderSql);
+
+    executeSql(connection, "BEGIN; LOCK products");
+    var miss = cluster.invoke(READER, QUERY, query, StoreCluster.TIMEOUT);
+    StoreCluster.waitUntil(
+        () ->
+            Connections.queryBoolean(
+                connection,
+                "EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'products'::regclass)"));
+    commitSql("INSERT INTO stock SELECT 3, item, 1 FROM generate_series(1, 20) AS item");
+    executeSql(connection, "ROLLBACK");
+    miss.join();
+
+    assertFresh(query, "200", "UPDATE prices SET cents = 5 WHERE id = 2", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1200})
+  void joinDependsOnEveryRowThatThePartsSelect(int itemCount) {
+    commitSql("INSERT INTO stock VALUES (3, %d, NULL, 1)".formatted(itemCount));
+    var query =
+        new Query(
+            "SELECT cents FROM stock JOIN prices ON id = level WHERE shop = 3 AND item = ANY (?)",
+            formatRange(itemCount));
+    assertFresh(query, "100", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
   }
 
   /** None restricts both columns of one occurrence. */

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * the row whose insertion would change the result.
  *
  * <p>If an occurrence has a condition for each column of a composite key, those conditions are its
- * <em>parts</em>, and the query depends only on the rows that satisfy them all. A join still reads
- * the values of all its chosen rows, which include those.
+ * <em>parts</em>, and the query depends only on the rows that satisfy them all. A join reads its
+ * values only from those rows, because no grant covers the other chosen rows.
  */
 final class RowNarrower {
   private static final int MAX_STAGE = 5;
@@ -77,9 +77,8 @@ final class RowNarrower {
       if (best.isEmpty()) {
         break;
       }
-      choices.put(best.get().occurrence, best.get());
-    }
-    for (Choice choice : choices.values()) {
+      Choice choice = best.get();
+      choices.put(choice.occurrence, choice);
       if (choice.column.rank() > 0) {
         parts.addAll(chooseParts(choice.occurrence, conditions));
       }
@@ -231,29 +230,40 @@ final class RowNarrower {
       return new Choice(
           occurrence, column, equality, driver.values, driver.expressions, driver.stage, driver);
     }
-    if (!sourceColumn.isReadable() || !driver.column.isReadable() || driver.stage == MAX_STAGE) {
+    List<Choice> driverParts =
+        parts.stream().filter(part -> part.occurrence.equals(driver.occurrence)).toList();
+    if (!sourceColumn.isReadable()
+        || !driver.column.isReadable()
+        || !driverParts.stream().allMatch(part -> part.column.isReadable())
+        || driver.stage == MAX_STAGE) {
       return null;
     }
     Fragment output =
         requireNonNull(
             formatExpression(
                 operand.expression(), _ -> new Fragment(sourceColumn.sql(), List.of())));
+    List<Fragment> filters = new ArrayList<>();
+    filters.add(formatFilter(driver, " LIMIT " + (ReadPlan.MAX_VALUE_COUNT + 1)));
+    // A part with more values gets no grants, so a limit would omit rows that the query reads.
+    driverParts.forEach(part -> filters.add(formatFilter(part, "")));
     String prefix =
-        "SELECT %s FROM %s WHERE %s %s ANY (ARRAY("
-            .formatted(
-                output.sql(),
-                catalog.getRelation(source.occurrence()).sql(),
-                driver.column.sql() + driver.column.collateSql(),
-                driver.equality.sql());
-    String suffix = " LIMIT " + (ReadPlan.MAX_VALUE_COUNT + 1) + "))";
+        "SELECT %s FROM %s WHERE "
+            .formatted(output.sql(), catalog.getRelation(source.occurrence()).sql());
     return new Choice(
         occurrence,
         column,
         equality,
-        driver.values.enclose(prefix, suffix),
+        Fragment.join(" AND ", filters).enclose(prefix, ""),
         List.of(operand.expression()),
         driver.stage + 1,
         driver);
+  }
+
+  private static Fragment formatFilter(Choice choice, String limit) {
+    return choice.values.enclose(
+        "%s%s %s ANY (ARRAY("
+            .formatted(choice.column.sql(), choice.column.collateSql(), choice.equality.sql()),
+        limit + "))");
   }
 
   private Column getColumn(ColumnReference reference) {
