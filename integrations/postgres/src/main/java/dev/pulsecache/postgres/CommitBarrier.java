@@ -3,6 +3,8 @@ package dev.pulsecache.postgres;
 import dev.pulsecache.postgres.jdbc.SqlAction;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The write barrier that one transaction has passed: nothing derived from its changed rows is
@@ -10,6 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * about two seconds after its transaction ends. Thread-safe.
  */
 public final class CommitBarrier {
+
+  private static final Logger logger = LoggerFactory.getLogger(CommitBarrier.class);
 
   private final String receipt;
   private final SqlAction<Boolean> endCheck;
@@ -29,12 +33,18 @@ public final class CommitBarrier {
   }
 
   /**
-   * Lets the rows be cached again, without blocking. Call it only after {@code COMMIT} or {@code
-   * ROLLBACK} has <em>succeeded</em>: after an exception, the commit may still be in progress.
+   * Lets the rows be cached again, without blocking or throwing. Call it only after {@code COMMIT}
+   * or {@code ROLLBACK} has <em>succeeded</em>: after an exception, the commit may still be in
+   * progress.
    */
   public void release() {
     if (!isReleased.getAndSet(true)) {
-      releaseAction.run();
+      try {
+        releaseAction.run();
+      } catch (RuntimeException e) {
+        // The commit has applied, and any instance deletes the block later.
+        logger.debug("Cannot release a write barrier", e);
+      }
     }
   }
 

@@ -47,6 +47,8 @@ record Commits(
   private static final String CONFIRM_SQL =
       "SELECT pulse.confirm_barrier(?), set_config('pulse.confirmed', ?, true) IS NULL";
 
+  private static final String OUTCOME_UNKNOWN_STATE = "08007";
+
   private record ChangedKeys(
       String attachmentId,
       @Nullable Generation generation,
@@ -56,16 +58,31 @@ record Commits(
   /** {@code changes} is the value of {@code pulse.confirmed}. */
   private record PassedBarrier(CommitBarrier barrier, String changes) {}
 
-  /** Passes any barrier that the open transaction needs, and commits it. */
+  /**
+   * Passes any barrier that the open transaction needs, and commits it. It throws an unchecked
+   * exception only before it has sent the commit.
+   */
   void commitTransaction(Connection connection) throws SQLException {
-    Optional<CommitBarrier> barrier = confirmChanges(connection, CONFIRM_SQL + ";COMMIT");
-    connection.commit(); // After that COMMIT, this only informs the pool.
-    barrier.ifPresent(CommitBarrier::release);
+    Optional<PassedBarrier> passed = passAnyBarrier(connection);
+    try {
+      if (passed.isPresent()) {
+        confirmChanges(connection, passed.get(), CONFIRM_SQL + ";COMMIT");
+      }
+      connection.commit(); // After that COMMIT, this only informs the pool.
+    } catch (RuntimeException e) {
+      throw new SQLException(
+          "the outcome of the commit is unknown: " + e, OUTCOME_UNKNOWN_STATE, e);
+    }
+    passed.map(PassedBarrier::barrier).ifPresent(CommitBarrier::release);
   }
 
   /** Returns empty if the connection has no open transaction that needs a barrier. */
   Optional<CommitBarrier> prepareCommit(Connection connection) throws SQLException {
-    return confirmChanges(connection, CONFIRM_SQL);
+    Optional<PassedBarrier> passed = passAnyBarrier(connection);
+    if (passed.isPresent()) {
+      confirmChanges(connection, passed.get(), CONFIRM_SQL);
+    }
+    return passed.map(PassedBarrier::barrier);
   }
 
   /** {@code changes} is a result of {@code pulse.get_changes()}. */
@@ -93,19 +110,22 @@ record Commits(
     }
   }
 
-  private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
-      throws SQLException {
+  private Optional<PassedBarrier> passAnyBarrier(Connection connection) throws SQLException {
     PassedBarrier passed = blockChanges(connection);
     if (passed == null) {
       commitListener.run();
       return Optional.empty();
     }
+    return Optional.of(new PassedBarrier(notifyListener(passed.barrier), passed.changes));
+  }
+
+  private static void confirmChanges(
+      Connection connection, PassedBarrier passed, String confirmationSql) throws SQLException {
     try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
-      confirmation.setString(1, notifyListener(passed.barrier).getReceipt());
+      confirmation.setString(1, passed.barrier.getReceipt());
       confirmation.setString(2, passed.changes);
       confirmation.execute();
     }
-    return Optional.of(passed.barrier);
   }
 
   /** Returns null if the transaction needs no barrier. */

@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
@@ -20,6 +21,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import javax.sql.DataSource;
@@ -176,6 +178,39 @@ final class ConnectionTest extends TrackerTestBase {
   }
 
   @Test
+  void failureAfterTheCommitIsNoRollback() throws SQLException {
+    Connection failing =
+        createConnection(
+            method -> {
+              if (method.getName().equals("commit")) {
+                throw new IllegalStateException("the pool is closed");
+              }
+              return connection;
+            });
+    Connection writer = tracker.wrapConnection(failing, cluster.getInstance(WRITER), () -> null);
+    writer.setAutoCommit(false);
+    executeSql(writer, UPDATE);
+
+    assertThatThrownBy(writer::commit)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("08007"));
+    assertThat(readPrice(1)).isEqualTo("5");
+  }
+
+  @Test
+  void releaseSucceedsAfterTheNodeHasStopped() {
+    var barrier =
+        new CommitBarrier(
+            "",
+            () -> true,
+            () -> {
+              throw new RejectedExecutionException("event executor terminated");
+            });
+
+    assertThatCode(barrier::release).doesNotThrowAnyException();
+  }
+
+  @Test
   void worksWithoutTheSchema() throws SQLException {
     executeSql(connection, "DROP SCHEMA pulse CASCADE");
     Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
@@ -186,20 +221,25 @@ final class ConnectionTest extends TrackerTestBase {
   }
 
   /** Like the Tomcat pool, this one hands out a connection in the state in which it came back. */
-  @Test
-  void resolverIgnoresTransactionThatThePoolLeftOpen() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolverIgnoresTransactionThatThePoolLeftOpen(boolean hasChanges) throws SQLException {
     try (Connection pooled = server.openConnection()) {
       pooled.setAutoCommit(false);
-      executeSql(pooled, "SELECT pg_current_xact_id()");
+      pooled.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      executeSql(pooled, hasChanges ? "SELECT pg_current_xact_id()" : SELECT);
       Connection unclosable =
           createConnection(method -> method.getName().equals("close") ? null : pooled);
       try (var pooledTracker = new PostgresTracker(createPool(() -> unclosable))) {
         connection.setAutoCommit(false);
         executeSql(connection, UPDATE);
-        pooledTracker
-            .prepareCommit(cluster.getInstance(WRITER), connection)
-            .orElseThrow()
-            .releaseIfEnded();
+        CommitBarrier barrier =
+            pooledTracker.prepareCommit(cluster.getInstance(WRITER), connection).orElseThrow();
+        if (hasChanges) {
+          assertThatThrownBy(barrier::releaseIfEnded).hasMessageContaining("uncommitted changes");
+        } else {
+          barrier.releaseIfEnded();
+        }
         assertThat(pooled.getAutoCommit()).isFalse();
         for (int count = 0; count < 20; count++) {
           assertThat(readPrice(1)).isEqualTo("100");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.postgres.SqlFunction;
+import dev.pulsecache.postgres.jdbc.PostgresDriver.TransactionState;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -67,31 +68,54 @@ public final class Connections {
   }
 
   /**
-   * Borrows a connection that has no open transaction, and returns it in the mode in which it came.
-   * Some pools neither end transactions nor reset that mode.
+   * Borrows a connection for the application's code, and returns it without a transaction, in the
+   * mode in which it came. Some pools neither end transactions nor reset that mode.
    */
   @CanIgnoreReturnValue
   public static <T> T useConnection(
       DataSource dataSource, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
     try (Connection connection = dataSource.getConnection()) {
+      if (PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
+          && !DataSources.isUniform(dataSource)) {
+        return joinTransaction(connection, isAutoCommit, function);
+      }
+      PoolSetup.commitSetup(connection);
       return useInMode(connection, isAutoCommit, function);
     }
   }
 
-  /** Rolls back any open transaction before and after {@code function}, and restores the mode. */
+  /** A data source may begin a transaction for each borrower, to select a tenant by SET LOCAL. */
+  private static <T> T joinTransaction(
+      Connection connection, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
+    PoolSetup.checkUnchanged(connection);
+    return useInMode(
+        connection,
+        /* isAutoCommit= */ false,
+        _ -> {
+          T result = function.apply(connection);
+          if (isAutoCommit && !PoolSetup.tryCommitSetup(connection)) {
+            throw new SQLException(
+                "rolled back, because a query changed rows in a transaction that the data source began; use runTransaction",
+                "25001");
+          }
+          return result;
+        });
+  }
+
+  /** Sets the mode, rolls back what {@code function} leaves open, and restores the mode. */
   @CanIgnoreReturnValue
   public static <T> T useInMode(
       Connection connection, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
     boolean wasAutoCommit = connection.getAutoCommit();
-    resetConnection(connection, isAutoCommit);
+    connection.setAutoCommit(isAutoCommit);
     try (SqlCloseable _ = () -> resetConnection(connection, wasAutoCommit)) {
       return function.apply(connection);
     }
   }
 
   /**
-   * Like {@link #useConnection} in auto-commit mode, but fails if the server is silent for {@code
-   * timeout}.
+   * Borrows a connection for the tracker's own queries in auto-commit mode. Fails if the server is
+   * silent for {@code timeout}.
    */
   @CanIgnoreReturnValue
   public static <T> T useConnectionWithTimeout(
@@ -126,25 +150,20 @@ public final class Connections {
   private static <T> T useAndClose(Connection connection, Duration timeout, SqlFunction<T> function)
       throws SQLException {
     try (connection) {
-      return useInMode(
-          connection,
-          /* isAutoCommit= */ true,
-          _ -> {
-            int previousTimeoutMs = connection.getNetworkTimeout();
-            connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
-            try (SqlCloseable _ =
-                () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
-              return function.apply(connection);
-            }
-          });
+      int previousTimeoutMs = connection.getNetworkTimeout();
+      connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+      try (SqlCloseable _ = () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
+        PoolSetup.commitSetup(connection);
+        return useInMode(connection, /* isAutoCommit= */ true, function);
+      }
     }
   }
 
   /** Avoids the pool if it can, since all its borrowers may be waiting for a second connection. */
   public static <T> T useSecondConnection(DataSource pool, SqlFunction<T> function)
       throws SQLException {
-    return useConnectionWithTimeout(
-        DataSources.findUnpooled(pool).orElse(pool), QUERY_TIMEOUT, function);
+    Connection unpooled = DataSources.tryOpenUnpooled(pool);
+    return useAndClose(unpooled != null ? unpooled : pool.getConnection(), QUERY_TIMEOUT, function);
   }
 
   /** Rolls back any open transaction, and sets the mode. */

@@ -39,10 +39,11 @@ final class ServerWatcher {
   }
 
   private Connection openConnection() throws SQLException {
-    return DataSources.findUnpooled(pool)
-        .orElseThrow(
-            () -> new SQLException("the pool's class is unknown: " + pool.getClass().getName()))
-        .getConnection();
+    Connection connection = DataSources.tryOpenUnpooled(pool);
+    if (connection == null) {
+      throw new SQLException("the pool's class is unknown: " + pool.getClass().getName());
+    }
+    return connection;
   }
 
   /** Blocks while it watches a server. Returns true if the connection to it has failed. */

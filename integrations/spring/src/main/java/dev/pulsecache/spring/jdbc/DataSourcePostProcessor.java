@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.postgres.SqlScope;
+import dev.pulsecache.postgres.jdbc.DataSources;
+import dev.pulsecache.postgres.jdbc.PoolSetup;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.spring.node.EmbeddedNode;
 import dev.pulsecache.spring.node.PulseProperties;
@@ -12,6 +14,7 @@ import dev.pulsecache.spring.tracking.MissCause;
 import dev.pulsecache.spring.tracking.TrackingScope;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
+import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -46,27 +49,46 @@ public record DataSourcePostProcessor(
     var factory = new ProxyFactory(dataSource);
     // A subclass keeps the bean injectable by its class, such as HikariDataSource.
     factory.setProxyTargetClass(!Modifier.isFinal(dataSource.getClass().getModifiers()));
+    // The transaction of another class may hold SET LOCAL for its borrower.
+    boolean commitsSetup = tracker != null && DataSources.isUniform(dataSource);
     ConnectionInterceptor interceptor =
         invocation ->
             invocation.getMethod().getName().equals("getConnection")
-                ? openConnection(invocation, node, tracker)
+                ? openConnection(invocation, node, tracker, commitsSetup)
                 : invocation.proceed();
     factory.addAdvice(interceptor);
     return (DataSource) factory.getProxy();
   }
 
   private static Connection openConnection(
-      MethodInvocation invocation, EmbeddedNode node, @Nullable PostgresTracker tracker)
+      MethodInvocation invocation,
+      EmbeddedNode node,
+      @Nullable PostgresTracker tracker,
+      boolean commitsSetup)
       throws Throwable {
     return ObservedConnection.callDriver(
         () -> {
           var connection = (Connection) requireNonNull(invocation.proceed());
+          if (commitsSetup) {
+            commitPoolSetup(connection);
+          }
           return ObservedConnection.wrapConnection(
               tracker == null
                   ? connection
                   : tracker.wrapConnection(connection, node.serviceNode, new ThreadScope()),
               tracker != null);
         });
+  }
+
+  /** Otherwise the rollback after a failed barrier would undo the pool's role and schema. */
+  private static void commitPoolSetup(Connection connection) throws SQLException {
+    try {
+      var _ = PoolSetup.tryCommitSetup(connection);
+    } catch (SQLException e) {
+      try (connection) {
+        throw e;
+      }
+    }
   }
 
   private static final class ThreadScope implements SqlScope {

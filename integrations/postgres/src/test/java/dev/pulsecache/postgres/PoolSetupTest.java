@@ -1,0 +1,122 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.util.Credentials;
+import dev.pulsecache.postgres.jdbc.Connections;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The tracker keeps the role, schema and credentials that a pool gives its connections. */
+final class PoolSetupTest extends TrackerTestBase {
+  private static final Set<String> POOL_SETTINGS = Set.of("role", "search_path");
+  private static final String STATE_SQL = "SELECT current_user || ' ' || current_schema";
+  private static final String EXPECTED_STATE = "tenant tenant";
+
+  @AutoClose private final HikariDataSource pool = new HikariDataSource();
+  @AutoClose private final PostgresTracker pooledTracker = new PostgresTracker(pool, POOL_SETTINGS);
+
+  @BeforeEach
+  void createTenant() {
+    commitSql(
+        """
+        DROP SCHEMA IF EXISTS tenant CASCADE; DROP ROLE IF EXISTS tenant, rotated;
+        CREATE ROLE tenant; CREATE ROLE rotated LOGIN; CREATE SCHEMA tenant;
+        CREATE TABLE tenant.prices (LIKE prices); SELECT pulse.track_table('tenant.prices');
+        GRANT USAGE ON SCHEMA tenant TO tenant; GRANT ALL ON tenant.prices TO tenant
+        """);
+    pool.setJdbcUrl(server.getUrl());
+    pool.setMaximumPoolSize(1);
+    pool.setAutoCommit(false);
+    pool.setSchema("tenant");
+    pool.setConnectionInitSql("SET ROLE tenant");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"query", "transaction", "failure", "background"})
+  void firstBorrowerKeepsSetupOfHikari(String firstUse) throws SQLException {
+    var node = cluster.getInstance(WRITER);
+    switch (firstUse) {
+      case "query" ->
+          assertThat(cluster.call(READER, SCRIPT, addQueryScript(pooledTracker, STATE_SQL)))
+              .isEqualTo(EXPECTED_STATE);
+      case "transaction" ->
+          assertThat(
+                  pooledTracker.<String>runTransaction(
+                      node, session -> executeSql(session, STATE_SQL)))
+              .isEqualTo(EXPECTED_STATE);
+      case "failure" ->
+          assertThatThrownBy(
+                  () ->
+                      pooledTracker.runTransaction(
+                          node, session -> executeSql(session, "SELECT 1 / 0")))
+              .hasMessageContaining("division by zero");
+      default -> Connections.useConnectionWithTimeout(pool, Connections.QUERY_TIMEOUT, _ -> 1);
+    }
+
+    assertUsesTenant(pooledTracker);
+  }
+
+  @Test
+  void keepsLocalSettingsOfTransactionThatTheDataSourceBegins() throws SQLException {
+    var tenantPool = new TestDataSource(server.getUrl());
+    tenantPool.setupSql = "BEGIN; SET LOCAL ROLE tenant; SET LOCAL search_path = tenant";
+    try (var tenantTracker = PostgresTracker.createForTrustedPool(tenantPool, POOL_SETTINGS)) {
+      assertUsesTenant(tenantTracker);
+    }
+  }
+
+  private void assertUsesTenant(PostgresTracker postgres) throws SQLException {
+    postgres.runTransaction(
+        cluster.getInstance(WRITER),
+        session -> executeSql(session, "INSERT INTO prices VALUES (7, current_user)"));
+
+    assertThat(executeSql(connection, "SELECT category FROM tenant.prices")).isEqualTo("tenant");
+    int script = addQueryScript(postgres, "SELECT sum(id) FROM prices");
+    assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("7");
+  }
+
+  @Test
+  void leavesSetupWithChangesOpen() throws SQLException {
+    pool.setConnectionInitSql("SET ROLE tenant; SELECT pg_current_xact_id()");
+
+    assertThatThrownBy(() -> pooledTracker.runTransaction(cluster.getInstance(WRITER), _ -> 1))
+        .hasMessageContaining("isolateInternalQueries");
+
+    try (Connection session = pool.getConnection()) {
+      assertThat(executeSql(session, STATE_SQL)).isEqualTo(EXPECTED_STATE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondConnectionHasCurrentCredentials(boolean hasProvider) throws SQLException {
+    var credentials = new AtomicReference<>(Credentials.of("postgres", "first"));
+    pool.setJdbcUrl(server.getUrl().replace("user=postgres", ""));
+    pool.setCredentials(credentials.get());
+    if (hasProvider) {
+      pool.setCredentialsProvider(credentials::get);
+    }
+    pool.getConnection().close();
+
+    credentials.set(Credentials.of("rotated", "second"));
+    if (!hasProvider) {
+      pool.setCredentials(credentials.get());
+    }
+
+    assertThat(
+            Connections.<String>useSecondConnection(
+                pool, session -> executeSql(session, "SELECT session_user")))
+        .isEqualTo("rotated");
+  }
+}
