@@ -169,12 +169,12 @@ class RenderingTest {
         .isEqualTo(404);
   }
 
-  @Test
-  void privateLifetimeDoesNotShareARandomNumber() {
-    waitForHit(back, "/rendering/counter", "Preset", "private, max-age=60");
+  @ParameterizedTest
+  @ValueSource(strings = {"max-age=60", "public, s-maxage=60", "private, max-age=60"})
+  void presetLifetimeDoesNotShareARandomNumber(String preset) {
+    waitForHit(back, "/rendering/counter", "Preset", preset);
     assertThat(
-            IntStream.range(0, 5)
-                .mapToObj(_ -> getBody(back, "/rendering/code", "Preset", "private, max-age=60")))
+            IntStream.range(0, 5).mapToObj(_ -> getBody(back, "/rendering/code", "Preset", preset)))
         .doesNotHaveDuplicates();
   }
 

@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.Requests.getBody;
 import static dev.pulsecache.spring.Requests.getCacheStatus;
 import static dev.pulsecache.spring.Requests.isHit;
 import static dev.pulsecache.spring.Requests.sendGet;
@@ -24,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import javax.crypto.KeyGenerator;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
@@ -74,9 +76,22 @@ class VolatileInputTest {
 
     @PulseCacheable
     ResponseEntity<String> readWithLifetime(boolean readsClock) {
+      PulseCache.expireAt(Instant.parse("2100-01-01T00:00:00Z"));
+      return ResponseEntity.ok(readsClock ? Instant.now().toString() : "text");
+    }
+
+    @PulseCacheable(cacheAtCallers = true)
+    @GetMapping("/volatile/header")
+    ResponseEntity<String> createCode() {
       return ResponseEntity.ok()
           .header("Cache-Control", "max-age=3600")
-          .body(readsClock ? Instant.now().toString() : "text");
+          .body(UUID.randomUUID().toString());
+    }
+
+    @PulseCacheable
+    @GetMapping("/volatile/nested-header")
+    String createNestedCode() {
+      return self.createCode().getBody();
     }
 
     @PulseCacheable
@@ -127,6 +142,20 @@ class VolatileInputTest {
           };
       return input.toString();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"header", "nested-header", "relayed"})
+  void responseHeaderPermitsNoInput(String kind) {
+    waitForHit(front, "/relay?path=/volatile/uuid/true");
+    assertThat(
+            IntStream.range(0, 5)
+                .mapToObj(
+                    _ ->
+                        kind.equals("relayed")
+                            ? getBody(front, "/relay?path=/volatile/header")
+                            : getBody(back, "/volatile/" + kind)))
+        .doesNotHaveDuplicates();
   }
 
   @Test

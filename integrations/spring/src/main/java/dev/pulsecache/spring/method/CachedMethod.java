@@ -145,7 +145,7 @@ final class CachedMethod {
       if (policy.getUnsavedReason() != null) {
         scope.markUncacheable(MissCause.createProhibition(policy.getUnsavedReason()));
       } else if (policy.getExpiryTime() != null) {
-        scope.expireAt(policy.getExpiryTime());
+        scope.limitLifetime(policy.getExpiryTime());
       }
     }
     return result;

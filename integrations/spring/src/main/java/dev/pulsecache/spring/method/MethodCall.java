@@ -165,12 +165,7 @@ final class MethodCall {
     if (policy.getUnsavedReason() == UnsavedReason.STALE_ON_ARRIVAL) {
       scope.markUncacheable(MissCause.createProhibition(UnsavedReason.STALE_ON_ARRIVAL));
     } else if (policy.getExpiryTime() != null && policy.getExpiryTime().isAfter(now)) {
-      // A blanket prohibition addresses browsers, but does not permit sharing a random number.
-      if (policy.getUnsavedReason() == null) {
-        scope.expireAt(policy.getExpiryTime());
-      } else {
-        scope.limitLifetime(policy.getExpiryTime());
-      }
+      scope.limitLifetime(policy.getExpiryTime());
     }
   }
 
@@ -192,7 +187,7 @@ final class MethodCall {
     return method.readsLocalField()
         || scope.fieldReads.findLocalField() != null
         || scope.fieldReads.findChangedField() != null
-        || scope.filterReads.findCause() != null
+        || scope.findFilterCause() != null
         || TracingIds.hasHeaderWithAny(requireNonNull(response), scope.filterIds);
   }
 

@@ -183,7 +183,7 @@ public final class MethodRun {
       return false;
     }
     if (policy.getExpiryTime() != null) {
-      scope.expireAt(policy.getExpiryTime());
+      scope.limitLifetime(policy.getExpiryTime());
     }
     finish(HttpMessage.CODEC.encode(message));
     return true;
