@@ -163,6 +163,30 @@ public final class CheckedRun {
     }
   }
 
+  /**
+   * Reports to the current thread's run, if any, that it uses a cache or a client which records no
+   * dependency in it. No declaration permits that.
+   *
+   * @param description a noun phrase that names the cache or the client
+   */
+  public static void reportUntrackedClient(String description) {
+    CheckedRun run = findCurrent();
+    if (run != null) {
+      String message =
+          "It uses %s, whose reads are not tracked for this result.".formatted(description);
+      run.reportViolation(new Violation(Violation.Kind.UNCHECKED_CODE, description, message));
+    }
+  }
+
+  /**
+   * Returns whether the current thread is checked, and its run has had no violation. Only then may
+   * other runs reuse what the application's code has just computed, because they skip its checks.
+   */
+  public static boolean hasPassedChecks() {
+    CheckedRun run = findCurrent();
+    return run != null && run.firstViolation == null;
+  }
+
   /** Ends all checks of a run that will not be cached. */
   public void stopChecks() {
     isStopped = true;

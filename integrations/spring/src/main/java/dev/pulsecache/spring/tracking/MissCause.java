@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record MissCause(String tag, String description, UnsavedReason reason) {
   static final MissCause EXTERNAL_CALL =
-      create("external_call", "it did network I/O other than a tracked query or call");
+      create(
+          "external_call",
+          "it used an HTTP client or network I/O, other than for a tracked query or call");
   static final MissCause OTHER_THREAD =
       create(
           "other_thread",

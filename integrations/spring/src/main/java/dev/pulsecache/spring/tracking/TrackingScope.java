@@ -96,6 +96,10 @@ public final class TrackingScope {
   @GuardedBy("this")
   private final List<Object> futures = new ArrayList<>();
 
+  /** The requests that HTTP clients have started, and that no link has carried yet. */
+  @GuardedBy("this")
+  private int unroutedRequestCount;
+
   /** Null until a task is submitted. */
   @GuardedBy("this")
   private @Nullable Set<ScopedTask> unfinishedTasks;
@@ -191,6 +195,20 @@ public final class TrackingScope {
     timerOffsetNs = elapsedNs + Math.min(timerOffsetNs - elapsedNs, delayNs);
   }
 
+  /** Prevents the save unless {@link #recordLinkRequest} follows, whether or not I/O does. */
+  synchronized void recordClientRequest() {
+    unroutedRequestCount++;
+  }
+
+  /** Records that a link carries the request of an HTTP client. A retry may repeat this call. */
+  public synchronized void recordLinkRequest() {
+    unroutedRequestCount = Math.max(0, unroutedRequestCount - 1);
+  }
+
+  private synchronized boolean hasUnroutedRequest() {
+    return unroutedRequestCount > 0;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -203,7 +221,10 @@ public final class TrackingScope {
   /** Returns why the code before a forwarded request's method prevents a save, or null. */
   public @Nullable MissCause findFilterCause() {
     MissCause firstCause = cause.get();
-    return firstCause == null ? filterReads.findCause() : firstCause;
+    if (firstCause != null) {
+      return firstCause;
+    }
+    return hasUnroutedRequest() ? MissCause.EXTERNAL_CALL : filterReads.findCause();
   }
 
   /** Returns the context for calls, which also applies the cache mode, until the scope closes. */
@@ -263,12 +284,13 @@ public final class TrackingScope {
     return isInMethod ? volatileReads : filterReads;
   }
 
-  /** Applies an expiry that the application has chosen for this result. */
+  /** Applies {@code PulseCache.expireAt}, which also accounts for the volatile inputs. */
   public void expireAt(Instant instant) {
     getVolatileReads().hasDeclaredExpiry = true;
     limitLifetime(instant);
   }
 
+  /** Applies a lifetime that permits nothing, such as that of a response header. */
   public synchronized void limitLifetime(Instant instant) {
     if (context != null) {
       context.expireAt(instant);
@@ -305,6 +327,9 @@ public final class TrackingScope {
         markUncacheable(MissCause.UNFINISHED_TASK);
       }
       unfinishedTasks.forEach(ScopedTask::unregister);
+    }
+    if (hasUnroutedRequest()) {
+      markUncacheable(MissCause.EXTERNAL_CALL);
     }
     if (usesOtherThread && unattributedOperationCount.get() != initialOperationCount) {
       markUncacheable(MissCause.OTHER_THREAD);
