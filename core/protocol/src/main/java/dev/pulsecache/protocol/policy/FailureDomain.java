@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A domain becomes <i>suspect</i> at a slow round trip, and any timely one clears that. It
  * becomes <i>impaired</i> once it has stayed suspect, provided that few of its siblings are suspect
  * and that one of them has been fast meanwhile. Otherwise the cause is congestion or this process
- * itself, and a reaction would only add misses. One fast round trip ends the impairment.
+ * itself, and a reaction would only add misses.
+ *
+ * <p>One fast round trip ends the impairment. A process that has become slow itself never has one,
+ * so an impaired domain that answers is also compared with its siblings again every second.
  */
 public final class FailureDomain {
   public static final long SLOW_ROUND_TRIP_NS = 100_000_000;
@@ -21,6 +24,9 @@ public final class FailureDomain {
 
   /** Older observations, slow or fast, say nothing about the present. */
   private static final long OBSERVATION_LIFETIME_NS = 4_000_000_000L;
+
+  private static final long REVIEW_DURATION_NS = 1_000_000_000;
+  private static final long NO_REVIEW = Long.MIN_VALUE;
 
   /** How much evidence impairs a domain. */
   public enum Kind {
@@ -64,6 +70,9 @@ public final class FailureDomain {
   private int comparisonCount;
   private long outageEndNs = Long.MIN_VALUE;
 
+  /** The first answer since the impairment began or was last confirmed. */
+  private long reviewStartNs = NO_REVIEW;
+
   /** {@code probe} measures a round trip to the domain, and may do nothing. */
   public FailureDomain(Kind kind, Runnable probe) {
     this.kind = kind;
@@ -93,21 +102,49 @@ public final class FailureDomain {
 
   /** Takes the transit time of a call or a ping to the process {@code source}. */
   public void recordRoundTrip(Object source, long roundTripNs, long nowNs) {
-    if (roundTripNs >= SLOW_ROUND_TRIP_NS) {
-      recordDelay(source, nowNs - roundTripNs, nowNs);
-      return;
-    }
-    lastTimelyNs = nowNs;
+    boolean isTimely = roundTripNs < SLOW_ROUND_TRIP_NS;
     boolean isFast = roundTripNs < FAST_ROUND_TRIP_NS;
+    if (isTimely) {
+      lastTimelyNs = nowNs;
+    }
     if (isFast) {
       lastFastNs = nowNs;
-      if (isImpaired() && nowNs - suspicionStartNs >= MIN_OUTAGE_NS) {
-        outageEndNs = nowNs;
-      }
     }
-    if (isFast || !isImpaired()) {
+    if (isImpaired() && (isFast || !confirmImpairment(nowNs))) {
+      endImpairment(nowNs);
+    }
+    if (!isTimely) {
+      recordDelay(source, nowNs - roundTripNs, nowNs);
+    } else if (!isImpaired()) {
       state = State.HEALTHY;
     }
+  }
+
+  /**
+   * Returns false at the end of a review, unless all answers during it were slow, a sibling's was
+   * timely, and at most half of the siblings are suspect.
+   */
+  private boolean confirmImpairment(long nowNs) {
+    if (reviewStartNs == NO_REVIEW) {
+      reviewStartNs = nowNs;
+    } else if (nowNs - reviewStartNs >= REVIEW_DURATION_NS) {
+      if (lastTimelyNs >= reviewStartNs
+          || siblings.stream().noneMatch(sibling -> sibling.lastTimelyNs >= reviewStartNs)
+          || 2 * countSuspectSiblings(nowNs) > siblings.size()) {
+        return false;
+      }
+      reviewStartNs = nowNs;
+    }
+    probeNextSibling(nowNs);
+    return true;
+  }
+
+  private void endImpairment(long nowNs) {
+    if (nowNs - suspicionStartNs >= MIN_OUTAGE_NS) {
+      outageEndNs = nowNs;
+    }
+    state = State.HEALTHY;
+    reviewStartNs = NO_REVIEW;
   }
 
   /** Records that {@code source} has not answered since {@code startNs}, or has lost its link. */
@@ -159,14 +196,18 @@ public final class FailureDomain {
   }
 
   private boolean isInMinority(long nowNs) {
-    long suspectCount = siblings.stream().filter(sibling -> sibling.isSuspect(nowNs)).count();
+    long suspectCount = countSuspectSiblings(nowNs);
     return suspectCount < siblings.size()
         && suspectCount <= Math.max(1, siblings.size() * kind.maxSuspectShare);
   }
 
+  private long countSuspectSiblings(long nowNs) {
+    return siblings.stream().filter(sibling -> sibling.isSuspect(nowNs)).count();
+  }
+
   /** Routing affinity may give this caller no calls to any sibling. */
   private void probeNextSibling(long nowNs) {
-    if (nowNs >= nextComparisonNs) {
+    if (nowNs >= nextComparisonNs && siblings.size() > 1) {
       nextComparisonNs = nowNs + FAST_ROUND_TRIP_NS;
       int offset = 1 + Math.floorMod(comparisonCount++, siblings.size() - 1);
       siblings.get((siblings.indexOf(this) + offset) % siblings.size()).probe.run();

@@ -7,8 +7,11 @@ import dev.pulsecache.protocol.policy.FailureDomain.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailureDomainTest {
   private static final long SLOW_TRANSIT_NS = 200_000_000;
@@ -133,11 +136,57 @@ class FailureDomainTest {
     assertThat(domains.get(1).tryImpair(nowNs)).isTrue();
   }
 
-  /** Returns the indexes of the domains that are impaired afterwards. */
+  @ParameterizedTest
+  @CsvSource({
+    "60, 60, 60", // The zone has recovered, and this process is slow.
+    "150, 150, 150",
+    "60, 0, 60", // Zone 1 has a process on this host.
+    "150, 0, 150"
+  })
+  void impairmentEndsWhileThisProcessIsSlow(int impairedMs, int firstMs, int secondMs) {
+    List<Integer> transitsMs = List.of(impairedMs, firstMs, secondMs);
+    for (Kind kind : Kind.values()) {
+      createDomains(kind, 3);
+      assertThat(recordTransits(5000, Set.of(0))).containsExactly(0);
+
+      assertThat(recordTransits(2200, index -> transitsMs.get(index) * 1_000_000L)).isEmpty();
+      assertThat(recordTransits(10_000, index -> transitsMs.get(index) * 1_000_000L)).isEmpty();
+    }
+  }
+
+  @Test
+  void slowZoneStaysImpairedWhileOthersAreTimely() {
+    createDomains(Kind.ZONE, 3);
+    recordTransits(1000, Set.of(0));
+
+    assertThat(recordTransits(10_000, index -> index == 0 ? SLOW_TRANSIT_NS : 60_000_000))
+        .containsExactly(0);
+    assertThat(domains.getFirst().getOutageEndNs()).isEqualTo(Long.MIN_VALUE);
+  }
+
+  @Test
+  void impairmentEndsIfNoProbedSiblingAnswers() {
+    createDomains(Kind.INSTANCE, 3);
+    assertThat(recordTransits(5000, Set.of(0))).containsExactly(0);
+    probedIndexes.clear();
+
+    for (int count = 0; count < 11; count++, nowNs += SLOW_TRANSIT_NS) {
+      domains.getFirst().recordRoundTrip("slow", SLOW_TRANSIT_NS, nowNs);
+    }
+
+    assertThat(probedIndexes).contains(1, 2);
+    assertThat(domains.getFirst().isImpaired()).isFalse();
+  }
+
   private List<Integer> recordTransits(int durationMs, Set<Integer> slowIndexes) {
+    return recordTransits(durationMs, index -> slowIndexes.contains(index) ? SLOW_TRANSIT_NS : 0);
+  }
+
+  /** Returns the indexes of the domains that are impaired afterwards. */
+  private List<Integer> recordTransits(int durationMs, IntToLongFunction transitsNs) {
     for (long endNs = nowNs + durationMs * 1_000_000L; nowNs < endNs; nowNs += SLOW_TRANSIT_NS) {
       for (int index = 0; index < domains.size(); index++) {
-        long transitNs = slowIndexes.contains(index) ? SLOW_TRANSIT_NS : 0;
+        long transitNs = transitsNs.applyAsLong(index);
         domains.get(index).recordRoundTrip("process-" + nowNs, transitNs, nowNs);
       }
       domains.forEach(domain -> domain.tryImpair(nowNs));
