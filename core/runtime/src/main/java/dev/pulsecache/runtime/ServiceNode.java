@@ -11,6 +11,7 @@ import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.ClusterVersion;
@@ -64,6 +65,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class ServiceNode implements MeterBinder, AutoCloseable {
+  private static final String CLIENT_DESCRIPTION =
+      "a client of Pulse Cache outside its own handler";
+
   private static final Logger logger = LoggerFactory.getLogger(ServiceNode.class);
   private static final Optional<NodeStoreFactory> STORE_FACTORY =
       ServiceLoader.load(NodeStoreFactory.class, ServiceNode.class.getClassLoader()).findFirst();
@@ -210,11 +214,13 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Returns an uncached context for work outside a handler, valid for one request timeout. */
   public HandlerContext createDetachedContext() {
+    CheckedRun.reportUntrackedClient(CLIENT_DESCRIPTION);
     return services.createDetachedContext(CallPolicy.createDetached(computeDeadlineNs()));
   }
 
   /** Like {@link #createDetachedContext}, but its reads use the cache. */
   public HandlerContext createClientContext(@Nullable String traceContext) {
+    CheckedRun.reportUntrackedClient(CLIENT_DESCRIPTION);
     return services.createDetachedContext(
         new CallPolicy(
             new ExecutionMode.ReadWrite(CacheUse.ON), computeDeadlineNs(), traceContext));
