@@ -21,6 +21,7 @@ import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.CheckedHandler;
+import dev.pulsecache.runtime.handler.CheckedWriteHandler;
 import dev.pulsecache.runtime.handler.EndpointBinding;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import java.util.ArrayList;
@@ -83,13 +84,11 @@ public final class ApplicationRegistry implements Registry {
 
   private static <Q, R> EndpointBinding<Q, R> addChecks(
       CodePolicy policy, EndpointBinding<Q, R> binding) {
-    return binding.endpoint() instanceof ReadEndpoint
-        ? new EndpointBinding<>(
-            binding.endpoint(),
-            CheckedHandler.<HandlerContext, Q, R>create(
-                policy, binding.handler(), binding.endpoint()),
-            binding.isRerunnable())
-        : binding;
+    Handler<HandlerContext, Q, R> handler =
+        binding.endpoint() instanceof ReadEndpoint
+            ? CheckedHandler.create(policy, binding.handler(), binding.endpoint())
+            : new CheckedWriteHandler<>(policy, binding.handler());
+    return new EndpointBinding<>(binding.endpoint(), handler, binding.isRerunnable());
   }
 
   @Override

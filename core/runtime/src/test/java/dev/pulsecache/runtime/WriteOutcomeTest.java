@@ -14,12 +14,18 @@ import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.handler.HandlerContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WriteOutcomeTest {
   @AutoClose private final TestCluster cluster = new TestCluster();
@@ -64,6 +70,26 @@ class WriteOutcomeTest {
         });
 
     assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void failureAfterUndeclaredUseOfOutsideSystemIsPartial(@TempDir Path directory) {
+    String file = directory.resolve("payments").toString();
+    cluster.checkHandlers();
+    startCluster(
+        (context, value) -> {
+          long timeMs = Instant.now().toEpochMilli() + System.currentTimeMillis();
+          String payment = UUID.randomUUID() + " " + timeMs + ThreadLocalRandom.current().nextInt();
+          if (value > 0) {
+            Files.writeString(Path.of(file), payment);
+          }
+          return context.call(MIDDLE, value);
+        });
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(cluster.getStatus(FRONT_WRITE, 0)).isEqualTo(Status.UNAVAILABLE);
+      assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
+    }
   }
 
   @Test
