@@ -1,5 +1,7 @@
 package dev.pulsecache.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Why a response was not saved. A result inherits the reason of an unsaved dependency. The names
  * appear in metrics and {@code Cache-Status}, so a rename breaks users.
@@ -23,7 +25,7 @@ public enum UnsavedReason {
   TOO_HIGH,
   /** A memory budget is exhausted (R12). */
   OUT_OF_BUDGET,
-  /** The instance is draining, or caching is switched off. */
+  /** The instance is draining, caching is switched off, or the outcome had expired. */
   DISABLED,
   /** The store did not answer, so a database was read without grants. */
   STORE_UNAVAILABLE,
@@ -59,6 +61,16 @@ public enum UnsavedReason {
   /** Returns whether several callers may share an outcome with this reason. */
   public boolean isShareable() {
     return this != NONDETERMINISTIC && !isUntrackedInput();
+  }
+
+  /**
+   * Returns the reason of an outcome that loses its {@code expiry} by being unsaved. If that has
+   * passed, as in shadow mode, the reason must keep callers from sharing the outcome (R11).
+   */
+  public UnsavedReason applyExpiry(@Nullable Expiry expiry, Clock clock) {
+    return expiry != null && this != ERROR && isShareable() && expiry.hasPassed(clock)
+        ? DISABLED
+        : this;
   }
 
   /**

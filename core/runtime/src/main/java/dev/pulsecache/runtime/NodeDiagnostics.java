@@ -105,7 +105,8 @@ public final class NodeDiagnostics {
       case LEASE_BEHIND -> "the link to a dependency is new or late";
       case TOO_HIGH -> "its chain of calls is too deep";
       case OUT_OF_BUDGET -> "it does not fit in a memory budget";
-      case DISABLED -> "caching is off, or an instance is draining, here or below";
+      case DISABLED ->
+          "caching is off or in shadow mode, the result has expired, or an instance is draining, here or below";
       case STORE_UNAVAILABLE -> "the store does not answer, so the database is read uncached";
       case UNTRACKED_TABLE -> "a query, here or below, reads a table that is not tracked";
       case UNTRACKED_FUNCTION -> "a query, here or below, calls a function that is not tracked";

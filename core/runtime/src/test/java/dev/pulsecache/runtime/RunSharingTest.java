@@ -9,6 +9,7 @@ import dev.pulsecache.api.Handler;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.IntegrationContext;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,24 @@ class RunSharingTest {
                 }))
         .isOne();
     assertThat(runCount).hasValueGreaterThanOrEqualTo(CALL_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shadow", "on"})
+  void doesNotShareShadowOrExpiredOutcomeThatRacedAWrite(String mode) {
+    cluster.addInstances("front-0", "middle-0", "leaf-0");
+    cluster.setField("cache_modes", Map.of(LEAF.getName(), mode));
+
+    assertThat(
+            countDistinctResponses(
+                (context, _) -> {
+                  IntegrationContext.of(context).markUnsaved(UnsavedReason.WRITE_IN_PROGRESS);
+                  if (mode.equals("on")) {
+                    context.expireAt(Instant.EPOCH);
+                  }
+                  return runCount.incrementAndGet();
+                }))
+        .isEqualTo(CALL_COUNT);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.pulsecache.transport;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.pulsecache.protocol.HeapBytes;
 import java.util.IdentityHashMap;
 
 /**
@@ -38,12 +39,13 @@ public final class RetainedBodies {
       return true;
     }
     synchronized (this) {
-      return referenceCounts.merge(body, 1, Integer::sum) > 1 || addBytes(body.length);
+      return referenceCounts.merge(body, 1, Integer::sum) > 1
+          || addBytes(HeapBytes.getArrayBytes(body.length));
     }
   }
 
   @GuardedBy("this")
-  private boolean addBytes(int byteCount) {
+  private boolean addBytes(long byteCount) {
     usedBytes += byteCount;
     return usedBytes <= Math.max(limitBytes, byteCount);
   }
@@ -54,7 +56,7 @@ public final class RetainedBodies {
     }
     synchronized (this) {
       if (referenceCounts.compute(body, (_, count) -> count == 1 ? null : count - 1) == null) {
-        usedBytes -= body.length;
+        usedBytes -= HeapBytes.getArrayBytes(body.length);
       }
     }
   }

@@ -257,7 +257,7 @@ public final class CacheManager extends Manager {
     Deadlines.markUsed(leaseLimits.timesNs);
     UnsavedReason reason = checkSave(key, status, body, readSet);
     if (reason != null) {
-      return new Outcome.Unsaved(status, body, reason);
+      return new Outcome.Unsaved(status, body, reason.applyExpiry(readSet.expiry, clock));
     }
     // A guard must not take the room that was checked for the result.
     long guardBytes = AggregateGrants.MAX_PER_RESULT * AggregateGrants.MAX_RECORD_BYTES;

@@ -52,7 +52,7 @@ public final class Coalescer<R> {
   /** One execution and the reads that began before it. */
   public static final class Execution<R> {
     private final CallKey key;
-    private final List<R> reads;
+    private List<R> reads;
     private final @Nullable Group<R> group;
 
     private Execution(CallKey key, List<R> reads, @Nullable Group<R> group) {
@@ -68,6 +68,13 @@ public final class Coalescer<R> {
     /** Returns at least one read. The execution should last until the latest of their deadlines. */
     public List<R> getReads() {
       return reads;
+    }
+
+    /** Removes and returns the reads other than the first, which then get no outcome from it. */
+    public List<R> removeOtherReads() {
+      List<R> otherReads = reads.subList(1, reads.size());
+      reads = List.of(reads.getFirst());
+      return otherReads;
     }
 
     /** Returns whether every read that may use the outcome, late ones included, is abandoned. */

@@ -86,7 +86,7 @@ final class Evictor {
   }
 
   /** Drops bodies until {@code byteCount} more fit. Refuses a body above half of the budget. */
-  boolean evictBodiesFor(int byteCount) {
+  boolean evictBodiesFor(long byteCount) {
     long limit = budget.limits.resultBytes();
     if (byteCount > limit / 2) {
       return false;

@@ -97,6 +97,9 @@ public final class GrantorLink extends ProtocolLink {
       sendSavedResponse(request.requestId(), result);
       return;
     }
+    if (outcome instanceof CachedResponse result) {
+      reason = reason.applyExpiry(result.expiry, manager.clock);
+    }
     send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 

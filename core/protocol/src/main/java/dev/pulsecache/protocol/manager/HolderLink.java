@@ -249,6 +249,9 @@ public final class HolderLink extends ProtocolLink {
       reason = UnsavedReason.INVALIDATED;
     }
     discard(response);
+    if (response instanceof Frame.SavedResponse saved) {
+      reason = reason.applyExpiry(saved.expiry(), manager.clock);
+    }
     return new Outcome.Unsaved(response.status(), response.body(), reason);
   }
 

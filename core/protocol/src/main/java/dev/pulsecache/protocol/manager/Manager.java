@@ -3,6 +3,7 @@ package dev.pulsecache.protocol.manager;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.StorePosition;
@@ -296,11 +297,11 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   void updateLeaseLimits(long nowNs) {}
 
   /** Returns whether a record and its body fit, after dropping other bodies if necessary. */
-  final boolean tryReserve(long recordBytes, int bodyBytes) {
+  final boolean tryReserve(long recordBytes, int bodyLength) {
     allocatedBytes += recordBytes;
     return recordBytes <= Integer.MAX_VALUE
         && budget.hasDependencyCapacity(recordBytes)
-        && evictor.evictBodiesFor(bodyBytes);
+        && evictor.evictBodiesFor(HeapBytes.getArrayBytes(bodyLength));
   }
 
   /** Runs {@code action} at the end of the slice, when no table is being modified. */

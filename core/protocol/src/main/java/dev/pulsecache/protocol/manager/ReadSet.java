@@ -84,6 +84,10 @@ public final class ReadSet {
     expiry = Expiry.min(expiry, instant);
   }
 
+  public @Nullable Expiry getExpiry() {
+    return expiry;
+  }
+
   public @Nullable UnsavedReason getUnsavedReason() {
     return unsavedReason;
   }

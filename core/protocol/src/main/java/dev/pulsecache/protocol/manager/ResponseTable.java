@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.HeapBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,7 +56,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   }
 
   int getRecordBytes(byte[] argument) {
-    return overheadBytes + argument.length;
+    return overheadBytes + (int) HeapBytes.getArrayBytes(argument.length);
   }
 
   @Override
@@ -119,7 +120,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
       handles.set(record.slot, record);
     }
     record.isStored = true;
-    budget.resultBytes += record.body().length;
+    budget.resultBytes += HeapBytes.getArrayBytes(record.body().length);
     budget.dependencyBytes += getRecordBytes(record.argument);
     CallRecord displaced = index.put(record);
     if (displaced != null) {
@@ -151,7 +152,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
     }
     record.isStored = false;
     index.remove(record);
-    budget.resultBytes -= record.body().length;
+    budget.resultBytes -= HeapBytes.getArrayBytes(record.body().length);
     if (record instanceof CachedResponse response) {
       ReuseObserver observer = response.reuseObserver;
       // A suspended response had no hit because of a fault, which says nothing about its reuse.

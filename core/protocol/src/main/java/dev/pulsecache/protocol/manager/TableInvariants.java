@@ -2,6 +2,7 @@ package dev.pulsecache.protocol.manager;
 
 import static dev.pulsecache.protocol.table.RecordTable.NONE;
 
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.table.RecordList;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
@@ -155,7 +156,7 @@ public final class TableInvariants {
         record.isStored == record.equals(record.table.findRecord(record.getKey())),
         "a record is indexed exactly if it is stored",
         record.slot);
-    bodyBytes += record.isStored ? record.body().length : 0;
+    bodyBytes += record.isStored ? HeapBytes.getArrayBytes(record.body().length) : 0;
     dependencyBytes += record.table.getRecordBytes(record.argument);
   }
 

@@ -29,6 +29,23 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void largeBodiesCountWithTheirHeapRegions() {
+    int bodyLength = (16 << 20) + 1;
+    var limits = new MemoryLimits(5L * bodyLength + 1000, 1 << 20);
+    var chain = new TestChain(limits);
+    var body = new byte[bodyLength];
+
+    for (int report = 0; report < 10; report++) {
+      chain.call("report" + report, List.of(), body);
+    }
+
+    assertThat(chain.service.getStats().resultBytes())
+        .isBetween(2L * bodyLength, limits.resultBytes())
+        .matches(byteCount -> byteCount % (1 << 20) == 0);
+    TableInvariants.checkTables(chain.service);
+  }
+
+  @Test
   void freedEdgesMakeRoomForOtherRecords() {
     var limits = new MemoryLimits(1 << 24, 1 << 23);
     var chain = new TestChain(limits);

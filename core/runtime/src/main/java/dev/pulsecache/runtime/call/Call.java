@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.manager.CachedResponse;
 import dev.pulsecache.protocol.manager.Coalescer;
@@ -123,6 +124,11 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   @CanIgnoreReturnValue
   R decodeOutcome() {
     return decode(callee, requireNonNull(outcome), decoder);
+  }
+
+  /** Returns the heap that this call occupies without its response. */
+  long getRequestHeapBytes() {
+    return ResponseBudget.CALL_OVERHEAD_BYTES + HeapBytes.getArrayBytes(key.getArgument().length);
   }
 
   /** Returns whether this call, which is done, is a write that may have changed anything. */

@@ -1,10 +1,13 @@
 package dev.pulsecache.runtime.call;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.Outcome;
@@ -42,11 +45,12 @@ public final class CallScope {
   @GuardedBy("this")
   final SentCalls calls = new SentCalls();
 
+  /** Null once {@link #release} has been called. */
   @GuardedBy("this")
-  private final ReadSet readSet;
+  private @Nullable ReadSet readSet;
 
   /** Null unless the run's output may be compared with a cached one. */
-  final @Nullable AuditReads auditReads;
+  @Nullable AuditReads auditReads;
 
   private final @Nullable HandlerThread handlerThread;
   volatile boolean isClosed;
@@ -124,7 +128,8 @@ public final class CallScope {
     addInput(key, hit);
     memory.chargeBytes(
         callee.name,
-        ResponseBudget.HIT_OVERHEAD_BYTES + (decoded != null ? 0L : hit.body().length));
+        ResponseBudget.HIT_OVERHEAD_BYTES
+            + (decoded != null ? 0L : HeapBytes.getArrayBytes(hit.body().length)));
     if (decoded != null) {
       memory.chargeSharedValue(callee.name, decoded);
     }
@@ -136,10 +141,16 @@ public final class CallScope {
   }
 
   @GuardedBy("this")
+  private ReadSet getReadSet() {
+    return requireNonNull(readSet);
+  }
+
+  @GuardedBy("this")
   private void addInput(CallKey key, Outcome outcome) {
-    readSet.add(outcome);
+    getReadSet().add(outcome);
     if (auditReads != null && !auditReads.recordOutcome(key, outcome)) {
-      readSet.markUnsaved(UnsavedReason.ERROR); // No level of the audit compares such an output.
+      getReadSet()
+          .markUnsaved(UnsavedReason.ERROR); // No level of the audit compares such an output.
     }
   }
 
@@ -187,8 +198,7 @@ public final class CallScope {
     }
     synchronized (this) {
       checkOpen();
-      memory.chargeBytes(
-          call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
+      memory.chargeBytes(call.callee.name, call.getRequestHeapBytes());
       tracing.traceCall(call);
       call.isSaveOptional = call.kind == RequestKind.READ && !isSaveable();
       calls.addCall(call);
@@ -239,7 +249,7 @@ public final class CallScope {
       return;
     }
     if (future instanceof EncodedHit<?> hit) {
-      memory.addBytes(-hit.getBodyLength());
+      memory.addBytes(-HeapBytes.getArrayBytes(hit.getBodyLength()));
     } else if (future instanceof Call<?> call && !call.mayHaveEffect()) {
       memory.addBytes(-calls.discardCall(call));
     }
@@ -258,10 +268,11 @@ public final class CallScope {
   /** Event loop only. */
   void completeCall(Call<?> call, Outcome received) {
     Outcome refusal = null;
+    long bodyBytes = HeapBytes.getArrayBytes(received.body().length);
     if (call.kind == RequestKind.WRITE) {
-      memory.addBytes(received.body().length); // It has had its effect.
+      memory.addBytes(bodyBytes); // It has had its effect.
     } else if (!isClosed) {
-      refusal = memory.tryCharge(received.body().length);
+      refusal = memory.tryCharge(bodyBytes);
     }
     call.outcome = refusal == null ? received : refusal;
     hasUnsavedResponse |= call.outcome instanceof Outcome.Unsaved;
@@ -270,6 +281,7 @@ public final class CallScope {
       call.completionTask.run();
     }
     window.removeCall(call, refusal);
+    memory.releasePendingCall(call.getRequestHeapBytes());
   }
 
   /** Unparks the handler's thread without a hand-off. Event loop only. */
@@ -307,12 +319,12 @@ public final class CallScope {
   /** Returns whether the handler's result may still be saved, and so needs saved responses. */
   @GuardedBy("this")
   private boolean isSaveable() {
-    return !allowsWrites() && readSet.getUnsavedReason() == null;
+    return !allowsWrites() && getReadSet().getUnsavedReason() == null;
   }
 
   public synchronized void markUnsaved(UnsavedReason reason) {
     checkOpen();
-    readSet.markUnsaved(reason);
+    getReadSet().markUnsaved(reason);
   }
 
   /** Atomic with {@link #close}: either it throws, or the run's outcome accounts for an effect. */
@@ -329,9 +341,9 @@ public final class CallScope {
 
   public synchronized void expireAt(long epochMs) {
     checkOpen();
-    readSet.expireAt(Expiry.at(epochMs, caller.clock));
+    getReadSet().expireAt(Expiry.at(epochMs, caller.clock));
     if (policy.mode() instanceof ExecutionMode.EarlyCutoff) {
-      readSet.markUnsaved(UnsavedReason.ERROR); // A surviving result cannot gain an expiry.
+      getReadSet().markUnsaved(UnsavedReason.ERROR); // A surviving result cannot gain an expiry.
     }
   }
 
@@ -346,7 +358,7 @@ public final class CallScope {
   public synchronized ReadSet close() {
     isClosed = true;
     if (effects.hasOpenOperation()) {
-      readSet.markUnsaved(UnsavedReason.ERROR);
+      getReadSet().markUnsaved(UnsavedReason.ERROR);
     }
 
     for (Call<?> call : calls) {
@@ -356,9 +368,22 @@ public final class CallScope {
       }
       // The handler may have stopped waiting for it and returned a fallback.
       if (!call.isJoined) {
-        readSet.markUnsaved(UnsavedReason.ERROR);
+        getReadSet().markUnsaved(UnsavedReason.ERROR);
       }
     }
-    return readSet;
+    return getReadSet();
+  }
+
+  /**
+   * Drops what the closed scope has received, and returns its memory to the budget. A call that is
+   * pending or has timed out may keep the scope reachable. Event loop only.
+   */
+  public synchronized void release() {
+    readSet = null;
+    auditReads = null;
+    calls.clear();
+    effects.clearDeferredCalls();
+    receivedValues.clear();
+    memory.releaseExcept(window.getHeapBytes());
   }
 }

@@ -15,12 +15,19 @@ final class CallWindow {
 
   private int callCount;
   private long requestBytes;
+  private long heapBytes;
   private @Nullable Queue<Call<?>> heldCalls;
 
   /** Prevents recursion when a call completes as it is dispatched. */
   private boolean isReleasing;
 
+  /** Returns the heap that the requests of the calls in flight and the held calls occupy. */
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
   void addCall(Call<?> call) {
+    heapBytes += call.getRequestHeapBytes();
     if (isOpen() && (heldCalls == null || heldCalls.isEmpty())) {
       occupy(call);
       call.scope.caller.dispatch(call);
@@ -38,6 +45,7 @@ final class CallWindow {
    * @param refusal if not null, the outcome of all held calls
    */
   void removeCall(Call<?> completed, @Nullable Outcome refusal) {
+    heapBytes -= completed.getRequestHeapBytes();
     callCount--;
     requestBytes -= completed.key.getArgument().length;
     if (heldCalls == null || isReleasing) {

@@ -40,6 +40,10 @@ final class ReceivedValues {
     }
   }
 
+  synchronized void clear() {
+    sources = null;
+  }
+
   /** Returns what {@code codec.encode(value)} returns. */
   <R> byte[] encodeValue(Codec<R> codec, R value) {
     Source source =

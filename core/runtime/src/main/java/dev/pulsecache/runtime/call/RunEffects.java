@@ -89,6 +89,11 @@ public final class RunEffects {
     return failures;
   }
 
+  /** The caller holds the scope's lock. */
+  void clearDeferredCalls() {
+    deferredCalls = null;
+  }
+
   /** Waits for every write of the closed scope, and returns whether any may have taken effect. */
   public boolean awaitWrites() {
     List<Call<?>> writes = getWrites();

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the bytes and decoded values of one handler run against the {@link ResponseBudget}, until
- * {@link #release}. A {@code charge} method throws {@link ServiceException} if they do not fit.
- * Thread-safe.
+ * {@link #releaseExcept}. A {@code charge} method throws {@link ServiceException} if they do not
+ * fit. Thread-safe.
  */
 public final class RunMemory {
   /** Null for calls that belong to no handler, whose scope may never be closed. */
@@ -24,6 +24,9 @@ public final class RunMemory {
 
   @GuardedBy("this")
   private long pageBytes;
+
+  /** Counts the requests of the calls that outlast the run. Event loop only. */
+  private ResponseBudget.@Nullable Account pendingCallAccount;
 
   RunMemory(ResponseBudget.@Nullable Account account, Runnable refusalListener) {
     this.account = account;
@@ -112,11 +115,23 @@ public final class RunMemory {
         : ValueSize.measureBytes(value, encodedLength);
   }
 
-  /** Returns the run's share of the budget. Call it after {@link CallScope#close}. */
-  public void release() {
+  /** Returns the run's share of the budget, except for the requests of its pending calls. */
+  void releaseExcept(long pendingCallBytes) {
     if (account != null) {
       account.release();
       heldAccounts.forEach(ResponseBudget.Account::release);
+      heldAccounts.clear();
+      if (pendingCallBytes > 0) {
+        pendingCallAccount = account.share.openAccount();
+        pendingCallAccount.addBytes(pendingCallBytes);
+      }
+    }
+  }
+
+  /** Has an effect only after {@link #releaseExcept}. An account of no bytes needs no release. */
+  void releasePendingCall(long byteCount) {
+    if (pendingCallAccount != null) {
+      pendingCallAccount.addBytes(-byteCount);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.RequestKind;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -22,7 +23,8 @@ final class SentCalls implements Iterable<Call<?>> {
   long discardCall(Call<?> call) {
     call.isDiscarded = true;
     discardedBytes +=
-        (long) call.key.getArgument().length + requireNonNull(call.outcome).body().length;
+        HeapBytes.getArrayBytes(call.key.getArgument().length)
+            + HeapBytes.getArrayBytes(requireNonNull(call.outcome).body().length);
     // Amortizes the pass over all calls.
     if (discardedBytes < (long) calls.size() * ResponseBudget.CALL_OVERHEAD_BYTES) {
       return 0;
@@ -37,6 +39,10 @@ final class SentCalls implements Iterable<Call<?>> {
   List<Call<?>> retainWrites() {
     calls.removeIf(call -> call.kind != RequestKind.WRITE);
     return calls;
+  }
+
+  void clear() {
+    calls.clear();
   }
 
   @Override

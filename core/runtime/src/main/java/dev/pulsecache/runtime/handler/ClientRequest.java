@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that enters the cluster at this instance. Event loop only. */
 final class ClientRequest extends IncomingRequest implements AdmissionController.Request {
-  private final ClientOptions options;
   private final Dispatcher dispatcher;
 
-  /** Cleared with the answer, because a handler that outlasts its deadline retains this request. */
+  // Cleared with the answer, because both refer to the client's connection, and a handler that
+  // outlasts its deadline retains this request.
+  private ClientOptions options;
   private Consumer<Outcome> responder;
 
   private @Nullable Permit permit;
@@ -77,6 +78,7 @@ final class ClientRequest extends IncomingRequest implements AdmissionController
   void sendOutcome(Outcome outcome) {
     responder.accept(outcome);
     responder = _ -> {};
+    options = new ClientOptions(options.criticality(), () -> true);
     if (permit != null) {
       permit.finishRequest(outcome.status());
     }

@@ -241,7 +241,10 @@ public final class Dispatcher {
           false,
           (status, body, readSet) ->
               request.finishWork(
-                  new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet))));
+                  new Outcome.Unsaved(
+                      status,
+                      body,
+                      request.getUnsavedReason(readSet).applyExpiry(readSet.getExpiry(), clock))));
     }
   }
 
@@ -272,7 +275,7 @@ public final class Dispatcher {
             deadlineNs,
             traceContext,
             request.getCriticalityRank(),
-            request::reportCongestion);
+            request.createCongestionListener());
     long startNs = expected == null ? 0 : clock.getMonotonicNs();
     startHandler(
         endpoint,
@@ -289,6 +292,8 @@ public final class Dispatcher {
             readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
           } else if (endpoint.mode == CacheMode.OFF) {
             readSet.markUnsaved(UnsavedReason.DISABLED);
+          } else if (endpoint.mode == CacheMode.SHADOW && !endpoint.isWrite()) {
+            readSet.expireAt(Expiry.NEVER_SERVABLE);
           }
           listener.onFinished(status, body, readSet);
         });
@@ -379,12 +384,9 @@ public final class Dispatcher {
           requests.getFirst(),
           DeadlineList.getLatestDeadlineNs(requests),
           true,
-          (status, body, readSet) -> {
-            if (requests.getFirst().endpoint.mode == CacheMode.SHADOW) {
-              readSet.expireAt(Expiry.NEVER_SERVABLE);
-            }
-            coalescer.complete(execution, manager.save(execution.getKey(), status, body, readSet));
-          });
+          (status, body, readSet) ->
+              coalescer.complete(
+                  execution, manager.save(execution.getKey(), status, body, readSet)));
     }
 
     @Override

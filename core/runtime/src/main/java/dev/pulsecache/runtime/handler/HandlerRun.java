@@ -13,6 +13,7 @@ import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.Outcome;
@@ -154,6 +155,9 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     if (!isDone) {
       isOverdue = true;
       runningHandlers.markOverdue(this);
+      if (firstRequest != null) {
+        firstRequest.releaseCoalescedReads();
+      }
     }
   }
 
@@ -179,7 +183,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       body = Failures.CANCELLED.body();
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
-    scope.getMemory().release();
+    scope.release();
     runningHandlers.removeRun(this, isOverdue);
     listener.onFinished(status, requireNonNull(body), readSet);
   }
@@ -207,7 +211,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     if (endpoint.isWrite()) {
       finishWrites();
     } else {
-      Outcome refusal = scope.getMemory().tryCharge(body.length);
+      Outcome refusal = scope.getMemory().tryCharge(HeapBytes.getArrayBytes(body.length));
       if (refusal != null) {
         status = refusal.status();
         body = refusal.body();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.Coalescer;
 import dev.pulsecache.protocol.manager.Outcome;
@@ -11,8 +12,10 @@ import dev.pulsecache.protocol.manager.ReadSet;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.RequestCriticality;
 import dev.pulsecache.runtime.call.DeadlineList;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.ResponseBudget;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,19 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   private int reportedKindMask;
   private boolean isSaveOptional;
   private boolean isDone;
+  private @Nullable CongestionRelay congestionRelay;
+
+  /** Calls may outlast the request, and must not keep it and its argument reachable. */
+  private static final class CongestionRelay implements IntConsumer {
+    @Nullable IncomingRequest request;
+
+    @Override
+    public void accept(int sourceId) {
+      if (request != null) {
+        request.reportCongestion(sourceId);
+      }
+    }
+  }
 
   IncomingRequest(HostedEndpoint endpoint, Frame.Request frame, long arrivalNs) {
     this.endpoint = endpoint;
@@ -71,13 +87,27 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   /** Counts the argument until {@link #finishWork}. Returns its refusal, or null. */
   @Nullable Outcome tryChargeMemory() {
     account = endpoint.memoryShare.openAccount();
-    return account.tryCharge(frame.key().getArgument().length);
+    return account.tryCharge(HeapBytes.getArrayBytes(frame.key().getArgument().length));
   }
 
   /** Completes the request once no run or execution refers to it, which may be after a timeout. */
   void finishWork(Outcome outcome) {
     requireNonNull(account).release();
     complete(outcome);
+  }
+
+  /** Ends the reads that share this one's run, once all of their deadlines have passed. */
+  void releaseCoalescedReads() {
+    if (execution != null) {
+      execution.removeOtherReads().forEach(read -> read.finishWork(Failures.TIMEOUT));
+    }
+  }
+
+  /** Returns the listener for the calls of this request's run. */
+  IntConsumer createCongestionListener() {
+    congestionRelay = new CongestionRelay();
+    congestionRelay.request = isDone ? null : this;
+    return congestionRelay;
   }
 
   /** Returns whether the result is likely to be reused. */
@@ -118,6 +148,9 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   public void complete(Outcome outcome) {
     if (!isDone) {
       isDone = true;
+      if (congestionRelay != null) {
+        congestionRelay.request = null;
+      }
       endpoint.recordMiss(outcome, arrivalNs);
       if (execution == null) {
         endpoint.counters.recordReuse(outcome);

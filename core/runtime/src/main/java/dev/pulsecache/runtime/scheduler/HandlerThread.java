@@ -14,6 +14,9 @@ public final class HandlerThread implements Executor, PreemptibleTask {
   private final int rank;
   private final Thread thread;
 
+  /** Cleared when it starts, because a finished thread would keep it reachable. */
+  private @Nullable Runnable task;
+
   /** The next slice, while it waits for the event loop. Confined to the event loop. */
   private @Nullable Runnable continuation;
 
@@ -28,7 +31,14 @@ public final class HandlerThread implements Executor, PreemptibleTask {
     this.rank = rank;
     this.scheduler = scheduler;
     this.schedule = schedule;
-    this.thread = VirtualThreads.createThread(this, name, task);
+    this.task = task;
+    this.thread = VirtualThreads.createThread(this, name, this::runTask);
+  }
+
+  private void runTask() {
+    Runnable startedTask = requireNonNull(task);
+    task = null;
+    startedTask.run();
   }
 
   /** Starts the thread. Event loop only. */

@@ -34,6 +34,18 @@ class RunMemoryTest {
   }
 
   @Test
+  void pendingCallsCountAfterTheirRun() {
+    RunMemory run = startRun();
+    assertThat(run.tryCharge(LIMIT_BYTES / 2)).isNull();
+
+    run.releaseExcept(LIMIT_BYTES / 2);
+    assertThat(startRun().tryCharge(LIMIT_BYTES / 2)).isNotNull();
+
+    run.releasePendingCall(LIMIT_BYTES / 2);
+    assertThat(startRun().tryCharge(LIMIT_BYTES / 2)).isNull();
+  }
+
+  @Test
   void valueThatIsNotMeasuredStillCounts() {
     assertThat(startRun().decodeCharged("leaf", BODY, () -> new byte[200_000])).isNotNull();
 
