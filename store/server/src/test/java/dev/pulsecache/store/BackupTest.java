@@ -25,6 +25,7 @@ import dev.pulsecache.store.state.ShardUsage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,12 @@ final class BackupTest {
         .hasMessageContaining("name a new directory");
 
     assertThat(racingPath).isSymbolicLink();
+  }
+
+  @Test
+  void onlyItsOwnerMayReadABackup() throws Exception {
+    assertThat(Files.getPosixFilePermissions(writeBackup()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

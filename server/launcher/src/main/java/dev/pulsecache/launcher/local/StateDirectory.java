@@ -2,6 +2,7 @@ package dev.pulsecache.launcher.local;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.PrivateFiles;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.config.yaml.YamlFiles;
@@ -36,9 +37,9 @@ import java.util.stream.Stream;
  */
 record StateDirectory(Path root) {
   static StateDirectory create(Path root) throws IOException {
-    Files.createDirectories(root.resolve("logs"));
+    PrivateFiles.restrictDirectory(Files.createDirectories(root.resolve("logs")));
     Files.createDirectories(root.resolve("pids"));
-    Files.createDirectories(root.resolve("snapshots"));
+    PrivateFiles.restrictDirectory(Files.createDirectories(root.resolve("snapshots")));
     return new StateDirectory(root.toRealPath());
   }
 

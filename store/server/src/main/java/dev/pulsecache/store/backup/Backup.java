@@ -7,6 +7,7 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.PrivateFiles;
 import dev.pulsecache.store.backup.BackupManifest.ShardFile;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
@@ -61,7 +62,8 @@ public final class Backup {
       Files.createDirectories(parent);
     }
     try {
-      Files.createDirectory(directory); // Atomic, so that no cleanup deletes another's backup.
+      // Atomic, so that no cleanup deletes another's backup.
+      Files.createDirectory(directory, PrivateFiles.DIRECTORY_PERMISSIONS);
     } catch (FileAlreadyExistsException _) {
       throw new InvalidInputException(directory + " exists; name a new directory for the backup");
     }

@@ -1,21 +1,27 @@
 package dev.pulsecache.store.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.config.PrivateFiles;
 import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -73,7 +79,11 @@ public final class RowExport {
     fields.put("value_base64", Base64.getEncoder().encodeToString(requireNonNull(row.value())));
     try {
       if (output == null) {
-        output = Files.newBufferedWriter(file, UTF_8);
+        output =
+            Channels.newWriter(
+                Files.newByteChannel(
+                    file, Set.of(CREATE, TRUNCATE_EXISTING, WRITE), PrivateFiles.FILE_PERMISSIONS),
+                UTF_8);
       }
       output.append(JsonMapper.shared().writeValueAsString(fields)).append('\n');
       rowCount++;
