@@ -21,8 +21,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,6 +69,61 @@ class HttpsTest {
       assertGatewayServes(process, memberContext);
       assertThatIOException().isThrownBy(() -> assertGatewayServes(process, anonymousContext));
     }
+  }
+
+  @Test
+  void clientCertificateIsAcceptedOnlyByTheGateway() throws Exception {
+    var builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .keyManager(
+                directory.resolve("client-certificate.pem").toFile(),
+                directory.resolve("client-key.pem").toFile())
+            .trustManager(files.trustedCertificatesFile().toFile());
+    SSLContext clientContext = ((JdkSslContext) builder.build()).context();
+    try (GatewayProcess process = startProcess("")) {
+      process.admin.addQuery("/state", _ -> 7);
+      String url = "https://" + process.getAdminAddress() + "/state";
+
+      assertGatewayServes(process, clientContext);
+      assertThatIOException().isThrownBy(() -> fetchResponse(clientContext, url));
+      assertThat(fetchResponse(memberContext, url).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void idleAnonymousConnectionsDoNotBlockProbes(boolean completesHandshake) throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try (GatewayProcess process = startProcess("");
+        var member = new RawHttpClient(connectToAdmin(process, memberContext))) {
+      member.sendText(formatRequest("GET /healthz"));
+      assertThat(member.readResponse().getStatusCode()).isEqualTo(200);
+      for (int count = 0; count < 300; count++) {
+        SSLSocket socket = connectToAdmin(process, anonymousContext);
+        sockets.add(socket);
+        if (completesHandshake) {
+          socket.startHandshake();
+        }
+      }
+
+      String url = "https://" + process.getAdminAddress() + "/healthz";
+      assertThat(fetchResponse(anonymousContext, url).statusCode()).isEqualTo(200);
+      member.sendText(formatRequest("GET /healthz"));
+      assertThat(member.readResponse().getStatusCode()).isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static SSLSocket connectToAdmin(GatewayProcess process, SSLContext context)
+      throws IOException {
+    return (SSLSocket)
+        context
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), process.admin.getAddress().getPort());
   }
 
   @Test

@@ -22,7 +22,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
@@ -37,6 +36,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
 public final class ChannelFactory implements TransportFactory {
   /** No TLS and no customizer. */
   public static final ChannelFactory LOOPBACK =
-      new ChannelFactory(null, ClientAuth.REQUIRE, false, ChannelCustomizer.NONE);
+      new ChannelFactory(null, ClientPolicy.MEMBERS, false, ChannelCustomizer.NONE);
 
   /** The instance id of the remote process. The channel's owner sets it as soon as it is known. */
   public static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("pulse.peerId");
@@ -80,7 +80,7 @@ public final class ChannelFactory implements TransportFactory {
   private static final int MAX_EXEMPT_CONNECTION_COUNT = 256;
 
   private final @Nullable TlsCredentials credentials;
-  private final ClientAuth clientAuth;
+  private final ClientPolicy clientPolicy;
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
   private final String stateDirectoryId;
@@ -89,15 +89,15 @@ public final class ChannelFactory implements TransportFactory {
 
   ChannelFactory(
       @Nullable TlsCredentials credentials,
-      ClientAuth clientAuth,
+      ClientPolicy clientPolicy,
       boolean allowPlaintext,
       ChannelCustomizer customizer) {
-    this(credentials, clientAuth, allowPlaintext, customizer, "", /* negotiatesHttp2= */ false);
+    this(credentials, clientPolicy, allowPlaintext, customizer, "", /* negotiatesHttp2= */ false);
   }
 
   private ChannelFactory(
       @Nullable TlsCredentials credentials,
-      ClientAuth clientAuth,
+      ClientPolicy clientPolicy,
       boolean allowPlaintext,
       ChannelCustomizer customizer,
       String stateDirectoryId,
@@ -105,7 +105,7 @@ public final class ChannelFactory implements TransportFactory {
     this.negotiatesHttp2 = negotiatesHttp2;
     this.stateDirectoryId = stateDirectoryId;
     this.credentials = credentials;
-    this.clientAuth = clientAuth;
+    this.clientPolicy = clientPolicy;
     this.allowPlaintext = allowPlaintext;
     this.customizer = customizer;
   }
@@ -120,7 +120,7 @@ public final class ChannelFactory implements TransportFactory {
     var factory =
         new ChannelFactory(
             tls == null ? null : new TlsCredentials(config.name(), tls),
-            ClientAuth.REQUIRE,
+            ClientPolicy.MEMBERS,
             config.security().allowPlaintext(),
             customizer,
             config.stateDirectoryId(),
@@ -156,7 +156,7 @@ public final class ChannelFactory implements TransportFactory {
   /** Returns the admin server's variant: no customizer, and an optional client certificate. */
   public ChannelFactory createAdminFactory() {
     return new ChannelFactory(
-        credentials, ClientAuth.OPTIONAL, allowPlaintext, ChannelCustomizer.NONE);
+        credentials, ClientPolicy.MEMBERS_OR_ANONYMOUS, allowPlaintext, ChannelCustomizer.NONE);
   }
 
   /** Returns the gateway's variant: no customizer, and the configured {@link GatewayTlsMode}. */
@@ -175,7 +175,7 @@ public final class ChannelFactory implements TransportFactory {
     boolean plaintext = mode == GatewayTlsMode.PLAINTEXT;
     return new ChannelFactory(
         plaintext ? null : credentials,
-        mode == GatewayTlsMode.MUTUAL ? ClientAuth.REQUIRE : ClientAuth.NONE,
+        mode == GatewayTlsMode.MUTUAL ? ClientPolicy.MEMBERS_OR_CLIENTS : ClientPolicy.ANONYMOUS,
         allowPlaintext || plaintext,
         ChannelCustomizer.NONE,
         /* stateDirectoryId= */ "",
@@ -186,7 +186,8 @@ public final class ChannelFactory implements TransportFactory {
    * Binds {@code address} and returns the server channel. Blocks, so it must not be called on
    * {@code loop}.
    *
-   * @param maxConnectionCount connections above this count are closed as they are accepted
+   * @param maxConnectionCount a connection above this count replaces one of the {@link
+   *     AnonymousConnections}, or is closed as it is accepted
    * @param initializer appends the caller's handlers to each accepted channel, on {@code loop}.
    *     They must time out a TLS handshake; Netty's timer would count a pause of this process.
    */
@@ -281,6 +282,15 @@ public final class ChannelFactory implements TransportFactory {
     descriptors.forEach(
         descriptor -> serverChannel.pipeline().fireChannelRead(new EpollSocketChannel(descriptor)));
     serverChannel.close();
+  }
+
+  /** Returns whether the peer has presented a certificate, which the handshake has verified. */
+  public static boolean hasPeerCertificate(SslHandler tls) {
+    try {
+      return tls.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
   }
 
   /** Attaches a new or deregistered channel to {@code loop}, on which the future completes. */
@@ -415,6 +425,8 @@ public final class ChannelFactory implements TransportFactory {
     private final Consumer<Channel> initializer;
     private final Runnable refusalListener;
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AnonymousConnections anonymousConnections =
+        new AnonymousConnections(clientPolicy);
     private long refusedCount;
 
     Acceptor(
@@ -441,6 +453,10 @@ public final class ChannelFactory implements TransportFactory {
     @Override
     protected void initChannel(Channel channel) {
       int permitCount = maxConnectionCount > MAX_EXEMPT_CONNECTION_COUNT ? 1 : 0;
+      if (connectionCount.get() == maxConnectionCount
+          || DESCRIPTOR_PERMITS.availablePermits() < permitCount) {
+        anonymousConnections.closeOldest();
+      }
       if (connectionCount.get() == maxConnectionCount
           || !DESCRIPTOR_PERMITS.tryAcquire(permitCount)) {
         // Logging only at powers of two keeps a connection flood out of the log.
@@ -476,11 +492,12 @@ public final class ChannelFactory implements TransportFactory {
     private SslHandler createTlsHandler(TlsCredentials serverCredentials, Channel channel) {
       SslHandler tls =
           serverCredentials
-              .getServerContext(clientAuth, negotiatesHttp2)
+              .getServerContext(clientPolicy, negotiatesHttp2)
               .newHandler(channel.alloc());
       if (!acceptsPeers) {
         tls.setHandshakeTimeoutMillis(0);
       }
+      anonymousConnections.addConnection(channel, tls);
       return tls;
     }
   }

@@ -12,17 +12,18 @@ import javax.net.ssl.X509TrustManager;
 /**
  * Trusts a certificate that has a valid chain and names the cluster in a URI subject alternative
  * name. This replaces host name verification in both directions: instances are often known only by
- * a changing IP address, and an authority may issue certificates for other purposes too.
+ * a changing IP address, and an authority may issue certificates for other purposes too. A
+ * gateway's variant also trusts the name of the cluster's HTTP clients.
  */
 final class ClusterTrustManager extends X509ExtendedTrustManager {
   private static final int URI_NAME_TYPE = 6;
 
   private final X509TrustManager chainValidator;
-  private final String clusterUri;
+  private final List<String> trustedUris;
 
-  ClusterTrustManager(X509TrustManager chainValidator, String clusterUri) {
+  ClusterTrustManager(X509TrustManager chainValidator, String... trustedUris) {
     this.chainValidator = chainValidator;
-    this.clusterUri = clusterUri;
+    this.trustedUris = List.of(trustedUris);
   }
 
   @Override
@@ -70,9 +71,11 @@ final class ClusterTrustManager extends X509ExtendedTrustManager {
 
   private void checkClusterUri(X509Certificate certificate) throws CertificateException {
     Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-    if (names == null || !names.contains(List.of(URI_NAME_TYPE, clusterUri))) {
+    if (names == null
+        || trustedUris.stream().noneMatch(uri -> names.contains(List.of(URI_NAME_TYPE, uri)))) {
       throw new CertificateException(
-          "certificate lacks the subject alternative name URI:" + clusterUri);
+          "certificate lacks the subject alternative name URI:"
+              + String.join(" or URI:", trustedUris));
     }
   }
 }

@@ -3,12 +3,12 @@ package dev.pulsecache.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.PrivateFiles;
 import dev.pulsecache.config.TlsConfig;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
@@ -16,15 +16,22 @@ import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
 
-/** Creates a throwaway authority and one cluster certificate, with the JDK's {@code keytool}. */
+/**
+ * Creates a throwaway authority, and a certificate each for the cluster's members and for its HTTP
+ * clients, with the JDK's {@code keytool}.
+ */
 public final class DevelopmentCertificates {
+  public static final String CLIENT_CERTIFICATE_FILE = "client-certificate.pem";
+  public static final String CLIENT_KEY_FILE = "client-key.pem";
+
   /** Not a secret: the temporary key store is protected by its directory's permissions. */
   private static final String KEY_STORE_PASSWORD = "temporary";
 
   private DevelopmentCertificates() {}
 
   /**
-   * Writes three PEM files, valid for one year. The authority's private key is discarded.
+   * Writes PEM files that are valid for one year, and returns those of a member. The authority's
+   * private key is discarded.
    *
    * @param hosts the names and IP addresses by which HTTPS clients reach the cluster
    * @throws InvalidInputException if a host is invalid or one of the files exists
@@ -37,26 +44,27 @@ public final class DevelopmentCertificates {
             outputDirectory.resolve("private-key.pem"),
             outputDirectory.resolve("authority.pem"),
             TlsConfig.GatewayTlsMode.MUTUAL);
+    Path clientCertificateFile = outputDirectory.resolve(CLIENT_CERTIFICATE_FILE);
+    Path clientKeyFile = outputDirectory.resolve(CLIENT_KEY_FILE);
     for (Path file :
-        List.of(files.certificateFile(), files.privateKeyFile(), files.trustedCertificatesFile())) {
+        List.of(
+            files.certificateFile(),
+            files.privateKeyFile(),
+            files.trustedCertificatesFile(),
+            clientCertificateFile,
+            clientKeyFile)) {
       if (Files.exists(file)) {
         throw new InvalidInputException(file + " exists; remove it or choose another directory");
       }
     }
     var names = new StringJoiner(",").add("uri:" + TlsCredentials.getClusterUri(clusterName));
     hosts.forEach(host -> names.add(formatAlternativeName(host)));
-    KeyStore keyStore = generateKeyStore(names.toString());
+    KeyStore keyStore =
+        generateKeyStore(names.toString(), "uri:" + TlsCredentials.getClientUri(clusterName));
 
     Files.createDirectories(outputDirectory);
-    Files.createFile(
-        files.privateKeyFile(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    writePem(
-        files.privateKeyFile(),
-        "PRIVATE KEY",
-        keyStore.getKey("member", KEY_STORE_PASSWORD.toCharArray()).getEncoded());
-    writePem(
-        files.certificateFile(), "CERTIFICATE", keyStore.getCertificate("member").getEncoded());
+    writeKeyPair(keyStore, "member", files.certificateFile(), files.privateKeyFile());
+    writeKeyPair(keyStore, "client", clientCertificateFile, clientKeyFile);
     writePem(
         files.trustedCertificatesFile(),
         "CERTIFICATE",
@@ -74,7 +82,7 @@ public final class DevelopmentCertificates {
     return "dns:" + host;
   }
 
-  private static KeyStore generateKeyStore(String alternativeNames)
+  private static KeyStore generateKeyStore(String memberNames, String clientNames)
       throws IOException, InterruptedException, GeneralSecurityException {
     Path directory = Files.createTempDirectory("pulse-certificates");
     Path file = directory.resolve("keys.p12");
@@ -86,22 +94,29 @@ public final class DevelopmentCertificates {
           "BasicConstraints:critical=ca:true",
           "-ext",
           "KeyUsage:critical=keyCertSign");
-      generateKeyPair(
-          file,
-          "member",
-          "-signer",
-          "authority",
-          "-ext",
-          "KeyUsage:critical=digitalSignature",
-          "-ext",
-          "ExtendedKeyUsage=serverAuth,clientAuth",
-          "-ext",
-          "SubjectAlternativeName=" + alternativeNames);
+      generateSignedKeyPair(file, "member", "serverAuth,clientAuth", memberNames);
+      generateSignedKeyPair(file, "client", "clientAuth", clientNames);
       return KeyStore.getInstance(file.toFile(), KEY_STORE_PASSWORD.toCharArray());
     } finally {
       Files.deleteIfExists(file);
       Files.delete(directory);
     }
+  }
+
+  private static void generateSignedKeyPair(
+      Path keyStoreFile, String alias, String usages, String alternativeNames)
+      throws IOException, InterruptedException {
+    generateKeyPair(
+        keyStoreFile,
+        alias,
+        "-signer",
+        "authority",
+        "-ext",
+        "KeyUsage:critical=digitalSignature",
+        "-ext",
+        "ExtendedKeyUsage=" + usages,
+        "-ext",
+        "SubjectAlternativeName=" + alternativeNames);
   }
 
   private static void generateKeyPair(Path keyStoreFile, String alias, String... options)
@@ -118,6 +133,17 @@ public final class DevelopmentCertificates {
     if (keytool.waitFor() != 0) {
       throw new IOException("keytool failed: " + output.strip());
     }
+  }
+
+  private static void writeKeyPair(
+      KeyStore keyStore, String alias, Path certificateFile, Path keyFile)
+      throws IOException, GeneralSecurityException {
+    Files.createFile(keyFile, PrivateFiles.FILE_PERMISSIONS);
+    writePem(
+        keyFile,
+        "PRIVATE KEY",
+        keyStore.getKey(alias, KEY_STORE_PASSWORD.toCharArray()).getEncoded());
+    writePem(certificateFile, "CERTIFICATE", keyStore.getCertificate(alias).getEncoded());
   }
 
   private static void writePem(Path file, String label, byte[] content) throws IOException {

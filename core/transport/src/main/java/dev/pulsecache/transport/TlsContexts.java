@@ -11,7 +11,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -70,10 +69,12 @@ final class TlsContexts {
 
   private final TlsConfig config;
   private final ClusterTrustManager trustManager;
-  private final Map<ClientAuth, SslContext> serverContexts = new EnumMap<>(ClientAuth.class);
+  private final ClusterTrustManager gatewayTrustManager;
+  private final Map<ClientPolicy, SslContext> serverContexts = new EnumMap<>(ClientPolicy.class);
 
   @GuardedBy("this")
-  private final Map<ClientAuth, SslContext> http2ServerContexts = new EnumMap<>(ClientAuth.class);
+  private final Map<ClientPolicy, SslContext> http2ServerContexts =
+      new EnumMap<>(ClientPolicy.class);
 
   @GuardedBy("this")
   private @Nullable SslContext http2ClientContext;
@@ -95,10 +96,12 @@ final class TlsContexts {
       }
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(authorities);
-      trustManager =
+      var chainValidator = (X509TrustManager) factory.getTrustManagers()[0];
+      String clusterUri = TlsCredentials.getClusterUri(clusterName);
+      trustManager = new ClusterTrustManager(chainValidator, clusterUri);
+      gatewayTrustManager =
           new ClusterTrustManager(
-              (X509TrustManager) factory.getTrustManagers()[0],
-              TlsCredentials.getClusterUri(clusterName));
+              chainValidator, TlsCredentials.getClientUri(clusterName), clusterUri);
       X509Certificate[] chain =
           parseCertificates("certificate", config.certificateFile(), files.certificate());
       trustManager.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
@@ -113,8 +116,8 @@ final class TlsContexts {
       throw createFileError("certificate", config.certificateFile(), e);
     }
     clientContext = buildContext(this::createClientBuilder);
-    for (ClientAuth clientAuth : ClientAuth.values()) {
-      serverContexts.put(clientAuth, buildContext(() -> createServerBuilder(clientAuth)));
+    for (ClientPolicy policy : ClientPolicy.values()) {
+      serverContexts.put(policy, buildContext(() -> createServerBuilder(policy)));
     }
     checkPrivateKey();
   }
@@ -128,14 +131,14 @@ final class TlsContexts {
     return jdkClientContext;
   }
 
-  SslContext getServerContext(ClientAuth clientAuth) {
-    return Objects.requireNonNull(serverContexts.get(clientAuth));
+  SslContext getServerContext(ClientPolicy policy) {
+    return Objects.requireNonNull(serverContexts.get(policy));
   }
 
-  synchronized SslContext getHttp2ServerContext(ClientAuth clientAuth) {
+  synchronized SslContext getHttp2ServerContext(ClientPolicy policy) {
     return http2ServerContexts.computeIfAbsent(
-        clientAuth,
-        _ -> buildContext(() -> createServerBuilder(clientAuth).applicationProtocolConfig(HTTP2)));
+        policy,
+        _ -> buildContext(() -> createServerBuilder(policy).applicationProtocolConfig(HTTP2)));
   }
 
   synchronized SslContext getHttp2ClientContext() {
@@ -163,7 +166,7 @@ final class TlsContexts {
   /** Runs a handshake in memory, which fails if the key does not belong to the certificate. */
   private void checkPrivateKey() {
     SslHandler serverHandler =
-        getServerContext(ClientAuth.REQUIRE).newHandler(ByteBufAllocator.DEFAULT);
+        getServerContext(ClientPolicy.MEMBERS).newHandler(ByteBufAllocator.DEFAULT);
     var server = new EmbeddedChannel(serverHandler);
     var client = new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
     try {
@@ -190,20 +193,23 @@ final class TlsContexts {
     return hasOutput;
   }
 
-  private SslContextBuilder createServerBuilder(ClientAuth clientAuth) {
+  private SslContextBuilder createServerBuilder(ClientPolicy policy) {
     return SslContextBuilder.forServer(openText(files.certificate()), openText(files.privateKey()))
-        .clientAuth(clientAuth);
+        .trustManager(
+            policy == ClientPolicy.MEMBERS_OR_CLIENTS ? gatewayTrustManager : trustManager)
+        .clientAuth(policy.clientAuth);
   }
 
   private SslContextBuilder createClientBuilder() {
     return SslContextBuilder.forClient()
         .keyManager(openText(files.certificate()), openText(files.privateKey()))
+        .trustManager(trustManager)
         .endpointIdentificationAlgorithm(null);
   }
 
   private SslContext buildContext(Supplier<SslContextBuilder> builder) {
     try {
-      return builder.get().trustManager(trustManager).protocols("TLSv1.3").build();
+      return builder.get().protocols("TLSv1.3").build();
     } catch (SSLException | IllegalArgumentException e) {
       throw createFileError("private_key", config.privateKeyFile(), e);
     }

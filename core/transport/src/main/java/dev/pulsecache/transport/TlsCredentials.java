@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.TlsConfig;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.net.URLEncoder;
 import java.time.Instant;
@@ -41,6 +40,13 @@ public final class TlsCredentials {
   /** Returns the URI subject alternative name that marks a member of {@code clusterName}. */
   public static String getClusterUri(String clusterName) {
     return "pulse-cache://cluster/" + URLEncoder.encode(clusterName, UTF_8);
+  }
+
+  /**
+   * Returns the name of a client that may call the gateways of {@code clusterName}, and no more.
+   */
+  static String getClientUri(String clusterName) {
+    return "pulse-cache://client/" + URLEncoder.encode(clusterName, UTF_8);
   }
 
   /**
@@ -87,10 +93,10 @@ public final class TlsCredentials {
     return negotiatesHttp2 ? contexts.getHttp2ClientContext() : contexts.clientContext;
   }
 
-  SslContext getServerContext(ClientAuth clientAuth, boolean negotiatesHttp2) {
+  SslContext getServerContext(ClientPolicy policy, boolean negotiatesHttp2) {
     return negotiatesHttp2
-        ? contexts.getHttp2ServerContext(clientAuth)
-        : contexts.getServerContext(clientAuth);
+        ? contexts.getHttp2ServerContext(policy)
+        : contexts.getServerContext(policy);
   }
 
   TlsConfig getConfig() {

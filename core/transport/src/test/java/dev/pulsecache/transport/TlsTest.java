@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.protocol.Frame;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
@@ -120,6 +119,12 @@ class TlsTest {
     return List.of(
         ChannelFactory.LOOPBACK,
         createExternalFactory(null),
+        createExternalFactory(
+            new TlsConfig(
+                directory.resolve(DevelopmentCertificates.CLIENT_CERTIFICATE_FILE),
+                directory.resolve(DevelopmentCertificates.CLIENT_KEY_FILE),
+                member.trustedCertificatesFile(),
+                member.gatewayMode())),
         createExternalFactory(untrustedAuthority),
         createExternalFactory(otherCluster));
   }
@@ -141,7 +146,7 @@ class TlsTest {
     var serverFactory =
         new ChannelFactory(
             new TlsCredentials("staging", otherCluster),
-            ClientAuth.NONE,
+            ClientPolicy.ANONYMOUS,
             false,
             ChannelCustomizer.NONE);
     try (var server = new TestProcess(serverFactory, "stock-0");
@@ -222,7 +227,7 @@ class TlsTest {
 
   private static ChannelFactory createFactory(TlsConfig config) {
     return new ChannelFactory(
-        new TlsCredentials("shop", config), ClientAuth.REQUIRE, false, ChannelCustomizer.NONE);
+        new TlsCredentials("shop", config), ClientPolicy.MEMBERS, false, ChannelCustomizer.NONE);
   }
 
   /** Returns a client that trusts the server and presents {@code identity} without checking it. */
@@ -237,7 +242,7 @@ class TlsTest {
     SslContext context = builder.build();
     return new ChannelFactory(
         null,
-        ClientAuth.NONE,
+        ClientPolicy.ANONYMOUS,
         false,
         channel -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
   }

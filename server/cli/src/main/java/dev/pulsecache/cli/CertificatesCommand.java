@@ -44,12 +44,15 @@ final class CertificatesCommand implements Callable<Integer> {
             outputDirectory.toAbsolutePath(), clusterName, allHosts);
     System.out.printf(
         """
+        # Give HTTP clients only %s and %s. The files below grant full access.
         security:
           tls:
             certificate: %s
             private_key: %s
             trusted_certificates: %s
         """,
+        DevelopmentCertificates.CLIENT_CERTIFICATE_FILE,
+        DevelopmentCertificates.CLIENT_KEY_FILE,
         quotePath(files.certificateFile()),
         quotePath(files.privateKeyFile()),
         quotePath(files.trustedCertificatesFile()));

@@ -1,6 +1,7 @@
 package dev.pulsecache.http.server;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.RetainedBodies;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -10,7 +11,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One complete request and its response, confined to its connection's event loop. */
@@ -128,11 +128,7 @@ public final class HttpExchange {
   /** Returns whether the client presented a certificate, which the TLS handshake validated. */
   public boolean hasClientCertificate() {
     SslHandler handler = getSslHandler();
-    try {
-      return handler != null && handler.engine().getSession().getPeerCertificates().length > 0;
-    } catch (SSLPeerUnverifiedException _) {
-      return false;
-    }
+    return handler != null && ChannelFactory.hasPeerCertificate(handler);
   }
 
   /** Sends the response, unless one was sent. {@code body} must not be modified afterwards. */
