@@ -16,6 +16,7 @@ import dev.pulsecache.store.backup.BackupManifest;
 import dev.pulsecache.store.backup.Restore;
 import dev.pulsecache.store.bulk.RowExport;
 import dev.pulsecache.store.bulk.StoreIdWait;
+import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.store.reshard.Reshard;
 import dev.pulsecache.store.state.ShardUsage;
@@ -25,6 +26,7 @@ import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,15 +88,30 @@ final class StoreCommand {
 
   @Command(
       name = "init",
-      description = "Creates each shard whose running replicas wait because they are all empty.")
+      description =
+          "Creates each shard whose running replicas wait because they are all empty, and reactivates each that a reshard has retired.")
   static final class InitCommand extends AdminCommand {
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
+      List<Boolean> areCreated = new ArrayList<>();
       for (ShardConfig shard : getShards(config)) {
-        System.out.println(
-            InitRoute.createShard(client, shard)
-                ? "Created shard %d, with no rows.".formatted(shard.index())
-                : "Shard %d exists, and is unchanged.".formatted(shard.index()));
+        areCreated.add(InitRoute.createShard(client, shard));
+        if (areCreated.getLast()) {
+          System.out.printf("Created shard %d, with no rows.%n", shard.index());
+        }
+      }
+      try (var loop = new EpollLoop("pulse-init");
+          var node = startClient(loop, config)) {
+        List<ShardClient> shards = StoreClient.fromNode(node).listShardClients();
+        for (int index = 0; index < shards.size(); index++) {
+          if (!areCreated.get(index)) {
+            // No reshard retires shard 0.
+            System.out.println(
+                index > 0 && Reshard.reactivateShard(shards.get(index))
+                    ? "Shard %d was retired, and accepts rows again.".formatted(index)
+                    : "Shard %d exists, and is unchanged.".formatted(index));
+          }
+        }
       }
       return ExitCode.OK;
     }
@@ -243,14 +260,15 @@ final class StoreCommand {
     int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
       Map<String, Integer> declaredCounts = partCounts.parseCounts();
       checkShardCount("--shards", shardCount);
-      try (var _ = lockLocalStore()) {
-        reshardStore(client, declaredCounts);
+      try (var lock = lockLocalStore()) {
+        reshardStore(client, declaredCounts, /* isExclusive= */ lock != null);
       }
       System.out.println("The shard count is " + shardCount + ".");
       return ExitCode.OK;
     }
 
-    private void reshardStore(AdminClient client, Map<String, Integer> declaredCounts)
+    private void reshardStore(
+        AdminClient client, Map<String, Integer> declaredCounts, boolean isExclusive)
         throws IOException, InterruptedException {
       ClusterConfig previous = readConfig();
       int previousCount = getShards(previous).size();
@@ -267,8 +285,13 @@ final class StoreCommand {
       }
       try (var loop = new EpollLoop("pulse-reshard");
           var node = startClient(loop, config)) {
-        new Reshard(StoreClient.fromNode(node).listShardClients(), exportFile, System.out::println)
-            .spreadPartitions(shardCount, UsageRoute.fetchUsages(client, shards), declaredCounts);
+        List<ShardUsage> usages = UsageRoute.fetchUsages(client, shards);
+        List<ShardClient> clients = StoreClient.fromNode(node).listShardClients();
+        if (isExclusive) {
+          clients.subList(0, shardCount).forEach(Reshard::reactivateShard);
+        }
+        new Reshard(clients, exportFile, System.out::println)
+            .spreadPartitions(shardCount, usages, declaredCounts);
       }
       resizeLocalStore(shardCount);
     }

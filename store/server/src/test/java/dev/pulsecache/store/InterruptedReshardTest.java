@@ -70,6 +70,40 @@ final class InterruptedReshardTest extends StoreScenario {
   }
 
   @Test
+  void commandThatWasPausedBeforeItsFirstMoveFillsNoRetiredShard() throws Exception {
+    startCluster(1);
+    cluster.resizeStore(2);
+    runReshard(1, _ -> {});
+
+    assertThatThrownBy(() -> runReshard(2, _ -> {})).hasMessageContaining("pulse store init");
+    assertThat(listOwners()).containsExactly(0);
+
+    assertThat(Reshard.reactivateShard(cluster.listShardClients(WRITER).getLast())).isTrue();
+    runReshard(2, _ -> {});
+    assertThat(listOwners()).containsExactly(0, 1);
+  }
+
+  @Test
+  void moveThatWasPlannedBeforeTheRetirementIsCancelled() throws Exception {
+    startCluster(1);
+    cluster.resizeStore(2);
+    ShardClient source = cluster.listShardClients(WRITER).getFirst();
+    var move = Reshard.planMove(ShardLayout.fetchLayout(source).getMap(), 2);
+    runReshard(1, _ -> {});
+
+    var start = new WriteOperation.Put(ShardLayout.createMoveRow(move));
+    assertThat(source.commitAsync(List.of(start)).join()).isTrue();
+    waitUntil(() -> ShardLayout.fetchLayout(source).getMove() == null);
+
+    assertThat(listOwners()).containsExactly(0);
+  }
+
+  private List<Integer> listOwners() throws IOException {
+    return ShardLayout.mergeMaps(ShardLayout.fetchLayouts(cluster.listShardClients(WRITER)))
+        .listOwners();
+  }
+
+  @Test
   void pausedCommandSucceedsAfterALaterOneWithTheSameCount() {
     assertThatCode(() -> growWithPause(() -> runReshard(2, _ -> {}))).doesNotThrowAnyException();
   }

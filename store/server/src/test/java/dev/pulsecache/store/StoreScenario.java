@@ -10,6 +10,7 @@ import dev.pulsecache.store.backup.Restore;
 import dev.pulsecache.store.bulk.BulkWriter;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.reshard.RangeMove;
+import dev.pulsecache.store.reshard.Reshard;
 import dev.pulsecache.store.state.ShardLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,6 +75,7 @@ public abstract class StoreScenario {
 
   void growStore(int shardCount) throws IOException, InterruptedException {
     cluster.resizeStore(shardCount);
+    cluster.listShardClients(WRITER).forEach(Reshard::reactivateShard); // As pulse store init does.
     cluster.reshardStore(WRITER, shardCount, Map.of());
   }
 

@@ -58,6 +58,8 @@ public final class RangeCopier {
     this.importRow = attempt.toRow(source.shardIndex);
     List<WriteOperation> operations = new ArrayList<>(destination.createMapUpdate(List.of()));
     operations.add(new WriteOperation.Expect(destination.getImportRow(source.shardIndex)));
+    operations.add(
+        new WriteOperation.Expect(ShardLayout.createRetiredRow(destination.isRetired())));
     operations.add(new WriteOperation.Put(importRow));
     if (!client.commitAsync(operations).join()) {
       throw new IllegalStateException("the layout of the destination has changed");
@@ -115,6 +117,11 @@ public final class RangeCopier {
           writer.writeRow(row);
         });
     writer.flushRows();
+  }
+
+  /** If it returns false, the destination cannot retire until the import is closed. */
+  boolean isDestinationRetired() {
+    return destination.isRetired();
   }
 
   /** Removes an import that has copied no row. */

@@ -105,12 +105,18 @@ public final class RangeMove {
     }
     if (layout.getMap().isOutdatedBy(range)) {
       try {
-        copyAndRelease(new ShardLayout.Import(range, term.getTermId(), attemptNumber));
+        RangeCopier copier =
+            openCopier(new ShardLayout.Import(range, term.getTermId(), attemptNumber));
+        if (copier.isDestinationRetired()) {
+          cancelMove(copier);
+          return;
+        }
+        copyAndRelease(copier);
       } catch (ServiceException e) {
         if (!String.valueOf(e.getMessage()).contains(BatchEvaluator.ROW_LIMIT_MESSAGE)) {
           throw e;
         }
-        cancelMove(new ShardLayout.Import(range, term.getTermId(), -attemptNumber));
+        cancelMove(openCopier(new ShardLayout.Import(range, term.getTermId(), -attemptNumber)));
         return;
       } finally {
         runInTerm(
@@ -137,9 +143,9 @@ public final class RangeMove {
     writer.flushRows();
   }
 
-  /** Ends a move whose destination is full, before its release. */
-  private void cancelMove(ShardLayout.Import fence) {
-    openCopier(fence).closeImport();
+  /** Ends a move whose destination is full or retired, before its release. */
+  private void cancelMove(RangeCopier unusedCopier) {
+    unusedCopier.closeImport();
     var _ = commitInTerm(List.of(new WriteOperation.Put(ShardLayout.createMoveRow(null)))).join();
   }
 
@@ -165,8 +171,7 @@ public final class RangeMove {
         .join();
   }
 
-  private void copyAndRelease(ShardLayout.Import attempt) {
-    RangeCopier copier = openCopier(attempt);
+  private void copyAndRelease(RangeCopier copier) {
     // A successor that has cancelled the move leaves no import that would fence off this one.
     var _ = confirmMove();
     stepListener.accept(Step.IMPORT_OPENED);

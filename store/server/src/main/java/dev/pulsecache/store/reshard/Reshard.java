@@ -1,6 +1,9 @@
 package dev.pulsecache.store.reshard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.store.backup.Restore;
 import dev.pulsecache.store.bulk.PartCountResolver;
 import dev.pulsecache.store.bulk.RowExport;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Spreads the partitions evenly over the first shards of a serving store. It only starts one {@link
  * RangeMove} after another, so it may be killed and repeated at any time.
+ *
+ * <p>It ends by <i>retiring</i> the other shards, which the operator may then remove. A retired
+ * shard accepts no move, so no earlier command that was paused can put rows there.
  */
 public final class Reshard {
   /** A move takes at most this part of a shard, so that few results are revoked at once. */
@@ -51,8 +57,7 @@ public final class Reshard {
    *
    * @param usages by shard index
    * @param declaredCounts partition part counts, for tables that have none recorded
-   * @throws dev.pulsecache.config.InvalidInputException if the rows do not fit or a count is
-   *     unknown; nothing has changed
+   * @throws InvalidInputException if the rows do not fit, a count is unknown or a shard is retired
    */
   public void spreadPartitions(
       int shardCount, List<ShardUsage> usages, Map<String, Integer> declaredCounts)
@@ -74,6 +79,7 @@ public final class Reshard {
           continue;
         }
         PartitionMap map = ShardLayout.mergeMaps(layouts);
+        checkNotRetired(layouts.subList(0, shardCount));
         if (startedMove != null && map.isOutdatedBy(startedMove)) {
           throw new IOException(
               "The last move was cancelled, because shard %d is full; raise its replicas' -Xmx or use more shards."
@@ -81,7 +87,7 @@ public final class Reshard {
         }
         PartitionRange move = planMove(map, shardCount);
         if (move == null) {
-          if (tryWriteMap(layouts, map)) {
+          if (tryWriteMap(layouts, map, shardCount)) {
             return;
           }
         } else if (plannedMap != null && !isReachedByPlan(plannedMap, map, shardCount)) {
@@ -121,21 +127,48 @@ public final class Reshard {
 
   /**
    * Tells every shard of the moves between others, so that the map survives the loss of shard 0 and
-   * the removal of a source. Returns false if a shard's map or move has changed since {@code
-   * layouts}.
+   * the removal of a source, and retires those from {@code shardCount}. Returns false if a shard's
+   * map, move or imports have changed since {@code layouts}.
    */
-  private boolean tryWriteMap(List<ShardLayout> layouts, PartitionMap map) {
+  private boolean tryWriteMap(List<ShardLayout> layouts, PartitionMap map, int shardCount) {
     for (ShardLayout layout : layouts) {
       List<WriteOperation> mapUpdate = layout.createMapUpdate(map.listMovedRanges());
       List<WriteOperation> operations =
           new ArrayList<>(layout.getMap().equals(map) ? List.of(mapUpdate.getFirst()) : mapUpdate);
       // Unlike a read, it queues behind the start of a move that an interrupted command has sent.
       operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
-      if (!shards.get(layout.shardIndex).commitAsync(operations).join()) {
+      ShardClient shard = shards.get(layout.shardIndex);
+      if (layout.shardIndex >= shardCount
+          && shard.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+        for (int sourceIndex = 0; sourceIndex < shards.size(); sourceIndex++) {
+          operations.add(new WriteOperation.Expect(layout.getImportRow(sourceIndex)));
+        }
+        operations.add(new WriteOperation.Put(ShardLayout.createRetiredRow(true)));
+      }
+      if (!shard.commitAsync(operations).join()) {
         return false;
       }
     }
     return true;
+  }
+
+  private static void checkNotRetired(List<ShardLayout> destinations) {
+    for (ShardLayout layout : destinations) {
+      if (layout.isRetired()) {
+        throw new InvalidInputException(
+            "Another reshard has retired shard %d, which may therefore be removed at any time. To use it again, run pulse store init, and repeat this command."
+                .formatted(layout.shardIndex));
+      }
+    }
+  }
+
+  /** Lets {@code shard} accept moves again. Returns false if it is not retired. */
+  @CanIgnoreReturnValue
+  public static boolean reactivateShard(ShardClient shard) {
+    return ShardLayout.fetchLayout(shard).isRetired()
+        && shard
+            .commitAsync(List.of(new WriteOperation.Put(ShardLayout.createRetiredRow(false))))
+            .join();
   }
 
   private List<ShardLayout> fetchLayouts() throws IOException {

@@ -39,6 +39,7 @@ public final class ShardLayout {
   private static final String RESTORE = "$restore";
   private static final String MAP = "$map";
   private static final String MOVE = "$move";
+  private static final String RETIRED = "$retired";
   private static final String IMPORT_PREFIX = "$import-";
   private static final String TABLE_PREFIX = "$table-";
   private static final String EVIDENCE_PREFIX = "$evidence-";
@@ -75,6 +76,7 @@ public final class ShardLayout {
   private KeyValue restoreRow = createRestoreRow(null);
   private volatile long storeId;
   private @Nullable PartitionRange move;
+  private boolean isRetired;
 
   public ShardLayout(Shard shard) {
     this.shardIndex = shard.getIndex();
@@ -192,6 +194,11 @@ public final class ShardLayout {
         restoreId == null ? null : FieldCodec.encodeMessage(output -> output.writeLong(restoreId)));
   }
 
+  /** The row needs cluster version 3. */
+  public static KeyValue createRetiredRow(boolean isRetired) {
+    return new KeyValue(encodeKey(RETIRED), isRetired ? new byte[0] : null);
+  }
+
   public static KeyValue createMapRow(PartitionMap map) {
     return new KeyValue(encodeKey(MAP), map.encode());
   }
@@ -231,6 +238,8 @@ public final class ShardLayout {
       evidenceByTable.compute(
           name.substring(EVIDENCE_PREFIX.length()),
           (_, _) -> value == null ? null : PartCountEvidence.decode(value));
+    } else if (name.equals(RETIRED)) {
+      isRetired = value != null;
     } else if (name.equals(RESTORE)) {
       restoreRow = row;
     } else if (value == null) {
@@ -271,6 +280,11 @@ public final class ShardLayout {
   /** Returns whether a reshard or a repartition has begun. Shard 0 records that first. */
   public boolean mayHaveMovedRows() {
     return mapRow.value() != null;
+  }
+
+  /** Returns whether a reshard has reported that the shard may be removed. It accepts no move. */
+  public boolean isRetired() {
+    return isRetired;
   }
 
   public boolean ownsPartitions() {
