@@ -44,6 +44,16 @@ public record Address(String host, int port) {
     }
   }
 
+  /** Returns whether the host is a name other than {@code localhost}. Never blocks. */
+  boolean isName() {
+    try {
+      var _ = InetAddress.ofLiteral(host);
+      return false;
+    } catch (IllegalArgumentException e) {
+      return !isLoopback();
+    }
+  }
+
   @Override
   public String toString() {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;

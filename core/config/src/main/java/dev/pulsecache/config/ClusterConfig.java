@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A validated cluster file. Obtain one from {@link ClusterFile}, in tests too, so that a new
  * component breaks no caller.
  *
- * @param stateDirectoryId see {@link StateDirectoryId}; empty for a file outside a state directory
+ * @param stateDirectoryId see {@link StateDirectoryId}. Outside a state directory, it is empty or
+ *     the {@link DeploymentId}.
  * @param application null if the cluster has only a store and services that embed the runtime
  * @param services by name, in file order
  * @param auditSampleRate the share of hits that are executed again, uncached, and compared
@@ -88,6 +89,7 @@ public record ClusterConfig(
    */
   public ProcessConfig getOwnProcess(String id, @Nullable String zoneOption) {
     ProcessConfig process = getProcess(id);
+    DeploymentId.checkIdentified(this);
     String zone =
         zoneOption != null ? zoneOption : System.getenv().getOrDefault(Zones.VARIABLE, "");
     String source = zoneOption != null ? "--zone" : Zones.VARIABLE + " (or --zone)";

@@ -21,12 +21,17 @@ final class ClusterDecoder {
     SecurityConfig security = decodeSecurity(root.get("security"));
     var zones = new ZoneDecoder(root.get("zones"));
     var membership = new MembershipCodec(security, zones);
+    ApplicationConfig application = decodeApplication(root.get("application"));
+    Map<String, ServiceConfig> services = membership.decodeServices(root.get("services"));
+    StoreConfig store = membership.decodeStore(root.get("store"));
     return new ClusterConfig(
         name.asString(),
-        stateDirectoryId,
-        decodeApplication(root.get("application")),
-        membership.decodeServices(root.get("services")),
-        membership.decodeStore(root.get("store")),
+        stateDirectoryId.isEmpty() && store.shardCount() == 0
+            ? DeploymentId.readId()
+            : stateDirectoryId,
+        application,
+        services,
+        store,
         zones.finishZones(),
         decodeCacheModes(root),
         root.get("audit_sample_rate").orDefault(0.001).asDouble(0, 1),

@@ -1,5 +1,6 @@
 package dev.pulsecache.http;
 
+import dev.pulsecache.config.DeploymentId;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.transport.ChannelFactory;
@@ -55,7 +56,9 @@ final class DeploymentCheck {
     String clientDirectoryId = headers.get(STATE_DIRECTORY_HEADER, "");
     if (!StateDirectoryId.areCompatible(stateDirectoryId, clientDirectoryId)) {
       throw new ProblemException(
-          MISDIRECTED_STATUS, "This process belongs to another state directory");
+          MISDIRECTED_STATUS,
+          "This process belongs to another state directory or has another "
+              + DeploymentId.VARIABLE);
     }
     if (!stateDirectoryId.isEmpty() && !clientDirectoryId.isEmpty()) {
       return;

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *       id.
  * </ul>
  *
+ * <p>Two private networks may have the same addresses, so {@link StoreIdExchange} can refute either
+ * proof.
+ *
  * <p>Thread-safe.
  */
 public final class Deployment {

@@ -38,6 +38,7 @@ final class FrameHeader {
   static final int FENCE = 44;
   static final int FENCE_ACK = 45;
   static final int ZONE = 50;
+  static final int STORE_ID = 60;
 
   /** In a request, the criticality rank is above this many bits of the kind. */
   static final int REQUEST_KIND_BITS = 4;

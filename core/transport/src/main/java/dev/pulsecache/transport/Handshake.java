@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestampNs the sender's monotonic clock, for {@link LinkTimestamps}
  * @param shardPeers the id, IP address and link port of each other replica of the sender's shard
  * @param deployment the sender's listed identity; null if its cluster has no store
+ * @param learnedStoreId 0 unless the sender is an instance that has reached its store
  */
 record Handshake(
     String clusterName,
@@ -25,7 +26,8 @@ record Handshake(
     int wireVersion,
     long timestampNs,
     List<String> shardPeers,
-    @Nullable DeploymentIdentity deployment) {
+    @Nullable DeploymentIdentity deployment,
+    long learnedStoreId) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
@@ -40,7 +42,7 @@ record Handshake(
   }
 
   Handshake(String clusterName, String instanceId, String stateDirectoryId, long storeId) {
-    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, 0, List.of(), null);
+    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, 0, List.of(), null, 0);
   }
 
   Handshake withTimestamp(long nowNs) {
@@ -52,7 +54,8 @@ record Handshake(
         wireVersion,
         nowNs,
         shardPeers,
-        deployment);
+        deployment,
+        learnedStoreId);
   }
 
   Handshake withShardPeers(List<String> peers) {
@@ -64,10 +67,11 @@ record Handshake(
         wireVersion,
         timestampNs,
         peers,
-        deployment);
+        deployment,
+        learnedStoreId);
   }
 
-  Handshake withDeployment(@Nullable DeploymentIdentity identity) {
+  Handshake withDeployment(@Nullable DeploymentIdentity identity, long newLearnedStoreId) {
     return new Handshake(
         clusterName,
         instanceId,
@@ -76,7 +80,8 @@ record Handshake(
         wireVersion,
         timestampNs,
         shardPeers,
-        identity);
+        identity,
+        newLearnedStoreId);
   }
 
   /** A peer that lacks support for {@code clusterVersion} refuses the result. */
@@ -96,6 +101,7 @@ record Handshake(
     if (deployment != null) {
       deployment.encode(output);
     }
+    output.writeLong(learnedStoreId);
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
 
@@ -134,7 +140,8 @@ record Handshake(
           Math.min(maxVersion, MAX_VERSION),
           fields.readLong(),
           Stream.generate(() -> readName(fields)).limit(fields.readUnsignedByte()).toList(),
-          fields.isReadable() && fields.readBoolean() ? DeploymentIdentity.decode(fields) : null);
+          fields.isReadable() && fields.readBoolean() ? DeploymentIdentity.decode(fields) : null,
+          fields.isReadable() ? fields.readLong() : 0);
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");
     }

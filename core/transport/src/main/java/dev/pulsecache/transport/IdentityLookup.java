@@ -3,6 +3,7 @@ package dev.pulsecache.transport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,24 @@ public final class IdentityLookup {
       round.sendProbes();
     }
     return round.identity;
+  }
+
+  /** Returns the store id in that identity. The future fails unless two replicas agree on one. */
+  CompletableFuture<Long> fetchStoreId() {
+    return fetchIdentity()
+        .thenApply(
+            identity -> {
+              List<Long> ids =
+                  identity.replicas().stream().map(IdentityLookup::parseStoreId).toList();
+              return ids.stream()
+                  .filter(id -> Collections.frequency(ids, id) > Math.max(1, ids.size() / 2))
+                  .findFirst()
+                  .orElseThrow();
+            });
+  }
+
+  private static long parseStoreId(String answer) {
+    return Long.parseUnsignedLong(answer, answer.indexOf(' ') + 1, answer.lastIndexOf(' '), 16);
   }
 
   private final class Round {

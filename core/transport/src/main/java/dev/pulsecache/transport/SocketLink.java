@@ -2,6 +2,7 @@ package dev.pulsecache.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.config.DeploymentId;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
@@ -26,6 +27,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   private final @Nullable String expectedPeerId;
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameDecoder decoder = new FrameDecoder();
+  private final StoreIdExchange storeIds = new StoreIdExchange();
   private final IoLoop.Timer handshakeTimer;
 
   private @Nullable Function<Link, LinkListener> acceptor;
@@ -48,6 +50,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   /** The latest version that either side has announced on this link. */
   private ClusterVersion announcedVersion = ClusterVersion.OLDEST;
+
+  /** The store id of a called replica, or 0. */
+  private long replicaStoreId;
 
   private boolean isProbeDue = true;
   private long readCount;
@@ -133,6 +138,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   protected void writeHandshake(ByteBuf output) {
     Handshake handshake = transport.createOutgoingHandshake(SystemClock.INSTANCE.getMonotonicNs());
     listedIdentity = handshake.deployment();
+    storeIds.sentStoreId = handshake.learnedStoreId();
     handshake.encode(transport.getClusterVersion(), output);
   }
 
@@ -151,12 +157,16 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     }
     if (!StateDirectoryId.areCompatible(
         peer.stateDirectoryId(), transport.getHandshake().stateDirectoryId())) {
-      throw new WireFormatException("the peer belongs to another state directory");
+      throw new WireFormatException(
+          "the peer belongs to another state directory or has another " + DeploymentId.VARIABLE);
     }
     if (!isInbound() && !transport.confirmStoreId(peer) && !isUnixSocket()) {
       close("no second replica has confirmed the store id of " + peer.instanceId());
       return null;
     }
+    replicaStoreId = isInbound() ? 0 : peer.storeId();
+    storeIds.peerStoreId = peer.learnedStoreId();
+    checkPeerStoreId();
     wireVersion = peer.wireVersion();
     checkPeerVersion();
     if (!isOpen()) {
@@ -187,6 +197,19 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
           new WireFormatException(
               "the peer runs a release without support for cluster version %d; upgrade it"
                   .formatted(version.getNumber())));
+    }
+  }
+
+  /** Closes the link if both sides have learned a store id, and those differ. */
+  void checkPeerStoreId() {
+    long ownId = transport.getLearnedStoreId();
+    long peerId = storeIds.peerStoreId;
+    if (ownId != 0 && peerId != 0 && ownId != peerId) {
+      transport.refreshStoreId();
+      closeOnFailure(
+          new WireFormatException(
+              "the peer belongs to another deployment: it uses the store %016x, and this process %016x"
+                  .formatted(peerId, ownId)));
     }
   }
 
@@ -231,6 +254,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
       announcedVersion = transport.getClusterVersion();
       ClusterVersionFrame.writeVersion(announcedVersion, output);
     }
+    if (wasEstablished() && wireVersion >= ClusterVersion.V3.getWireVersion()) {
+      storeIds.writeIfChanged(transport.getLearnedStoreId(), output);
+    }
     if (timestamps != null && !isInbound()) {
       timestamps.writeTimestamp(frame, output);
     }
@@ -243,6 +269,10 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     readCount++;
     LinkTimestamps linkTimestamps = requireNonNull(timestamps);
     if (linkTimestamps.readTimestamp(input)) {
+      return;
+    }
+    if (storeIds.readStoreId(input)) {
+      checkPeerStoreId();
       return;
     }
     if (ClusterVersionFrame.isNextIn(input)) {
@@ -264,6 +294,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   @Override
   protected void onEstablished() {
     handshakeTimer.cancel();
+    transport.learnStoreId(replicaStoreId);
     if (acceptor != null) {
       LinkListener accepted = acceptor.apply(this);
       listener = accepted;

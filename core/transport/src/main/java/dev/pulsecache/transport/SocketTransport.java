@@ -32,6 +32,7 @@ final class SocketTransport implements Transport {
   private final AckDelay.Sweeper ackSweeper;
   private ReplicaAddresses shardPeers = new ReplicaAddresses(Map.of());
   private Handshake handshake;
+  private long learnedStoreId;
   private Consumer<ClusterVersion> versionListener = _ -> {};
   private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
@@ -171,11 +172,40 @@ final class SocketTransport implements Transport {
         || storeIdCheck.confirmStoreId(peer);
   }
 
+  /** Returns the id of the store that this process has reached. It is 0 for a replica. */
+  long getLearnedStoreId() {
+    return handshake.storeId() == 0 ? learnedStoreId : 0;
+  }
+
+  /** Takes the id that a called replica has, or 0. Only shard 0 can replace a learned id. */
+  void learnStoreId(long storeId) {
+    if (storeId == 0 || storeId == learnedStoreId) {
+      return;
+    }
+    if (learnedStoreId == 0) {
+      setLearnedStoreId(storeId);
+    } else {
+      refreshStoreId();
+    }
+  }
+
+  /** Asks shard 0 for its id, in case the store has been created again. */
+  void refreshStoreId() {
+    identityLookup.fetchStoreId().thenAcceptAsync(this::setLearnedStoreId, loop);
+  }
+
+  private void setLearnedStoreId(long storeId) {
+    if (storeId != learnedStoreId) {
+      learnedStoreId = storeId;
+      List.copyOf(openLinks).forEach(SocketLink::checkPeerStoreId);
+    }
+  }
+
   Handshake createOutgoingHandshake(long nowNs) {
     return handshake
         .withTimestamp(nowNs)
         .withShardPeers(shardPeers.formatAddresses(NetUtil::toAddressString))
-        .withDeployment(channelFactory.getDeployment().findListedIdentity());
+        .withDeployment(channelFactory.getDeployment().findListedIdentity(), getLearnedStoreId());
   }
 
   AckDelay.Sweeper getAckSweeper() {

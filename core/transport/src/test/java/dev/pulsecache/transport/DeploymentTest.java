@@ -124,6 +124,60 @@ class DeploymentTest {
   }
 
   @Test
+  void refusesAnInstanceThatHasReachedAnotherStoreAtTheSameAddresses() throws Exception {
+    List<String> listed = stopStore(startStore(3));
+    var caller = startInstance(listed);
+    var callee = startInstance(listed);
+    callReplica(caller, startStore(1));
+    callReplica(callee, startStore(2));
+
+    assertRefused(caller, callee);
+  }
+
+  @Test
+  void closesALinkWhoseInstancesReachDifferentStoresLater() throws Exception {
+    List<String> listed = stopStore(startStore(3));
+    var caller = startInstance(listed);
+    var callee = startInstance(listed);
+    var outbound = caller.connect(callee.address, null, SAMPLE);
+    var inbound = takeNext(callee.acceptedLinks);
+    assertThat(takeNext(inbound.frames)).isEqualTo(SAMPLE);
+    callReplica(caller, startStore(1));
+    callReplica(callee, startStore(2));
+
+    outbound.sendFrames(SAMPLE);
+
+    assertThat(takeNext(inbound.closeReasons)).contains("another deployment");
+    assertThat(inbound.frames).isEmpty();
+  }
+
+  @Test
+  void linksInstancesFromBeforeAndAfterTheStoreWasCreatedAgain() throws Exception {
+    List<TestProcess> store = startStore(1);
+    var caller = startInstance(listAddresses(store));
+    callReplica(caller, store);
+    store.forEach(replica -> replica.loop.runUnlessStopped(() -> replica.transport.setStoreId(2)));
+    var callee = startInstance(listAddresses(store));
+    callReplica(callee, store);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              caller.connect(callee.address, null, SAMPLE);
+              return !callee.acceptedLinks.isEmpty();
+            });
+
+    assertThat(takeNext(takeNext(callee.acceptedLinks).frames)).isEqualTo(SAMPLE);
+  }
+
+  /** Returns once {@code instance} has a link to a replica of {@code store}. */
+  private static void callReplica(TestProcess instance, List<TestProcess> store) throws Exception {
+    store.getFirst().acceptedLinks.clear();
+    assertLinked(instance, store.getFirst());
+  }
+
+  @Test
   void twoOfFiveEqualAddressesDoNotMatch() {
     var own = new DeploymentIdentity(List.of("a", "b", "c", "d", "e"));
 

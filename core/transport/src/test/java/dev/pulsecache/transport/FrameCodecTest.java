@@ -173,7 +173,8 @@ class FrameCodecTest {
     handshake.setByte(4, minVersion).setByte(5, maxVersion);
     if (expectedVersion != null) {
       assertThat(Handshake.decode(handshake))
-          .isEqualTo(new Handshake("shop", "cart-0", "", 0, expectedVersion, 0, List.of(), null));
+          .isEqualTo(
+              new Handshake("shop", "cart-0", "", 0, expectedVersion, 0, List.of(), null, 0));
     } else {
       assertThatThrownBy(() -> Handshake.decode(handshake))
           .hasMessageContaining("wire versions %d to %d".formatted(minVersion, maxVersion));

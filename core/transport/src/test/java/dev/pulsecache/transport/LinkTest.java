@@ -248,7 +248,8 @@ class LinkTest {
   @Test
   void closesAndRefusesLinksOfAnEarlierReleaseOnceTheClusterVersionHasRisen() throws Exception {
     ByteBuf handshake = Unpooled.buffer();
-    new Handshake("shop", "cart-9", "", 0, ClusterVersion.V1.getWireVersion(), 0, List.of(), null)
+    new Handshake(
+            "shop", "cart-9", "", 0, ClusterVersion.V1.getWireVersion(), 0, List.of(), null, 0)
         .encode(ClusterVersion.V1, handshake);
     for (ClusterVersion version : List.of(ClusterVersion.V1, ClusterVersion.V2)) {
       try (var socket = new Socket(grantor.address.getAddress(), grantor.address.getPort())) {

@@ -198,6 +198,30 @@ final class ForegroundProcessTest {
     assertThat(pulse.runCommand("explain", "--config", "cluster.yaml").exitStatus()).isOne();
   }
 
+  @Test
+  void requiresAndComparesADeploymentIdIfItHasNoStoreAndUsesNames() throws Exception {
+    ProcessBuilder command = createRunCommand();
+    writeClusterFile(
+        "cluster.yaml",
+        admin,
+        "other: {instances: [{id: other-0, link: 'other.invalid:1', admin: '127.0.0.1:2'}]}");
+    process = command.start();
+    assertThat(process.waitFor(TIMEOUT)).isTrue();
+    assertThat(process.exitValue()).isEqualTo(2);
+    assertThat(directory.resolve("echo.log")).content().contains("PULSE_DEPLOYMENT_ID");
+
+    command.environment().put("PULSE_DEPLOYMENT_ID", "production");
+    startProcess(command);
+
+    for (String id : List.of("production", "staging")) {
+      ProcessBuilder explain =
+          pulse.createCommand("explain", "--config", "cluster.yaml", "/echo/get_constant");
+      explain.environment().put("PULSE_DEPLOYMENT_ID", id);
+      assertThat(explain.redirectErrorStream(true).start().inputReader().readAllAsString())
+          .contains(id.equals("production") ? "cached now" : "another PULSE_DEPLOYMENT_ID");
+    }
+  }
+
   private ProcessBuilder createRunCommand() throws IOException {
     writeClusterFile("cluster.yaml", admin, "");
     return pulse
