@@ -1,4 +1,4 @@
--- Schema version 6 before pulse.confirmed, without its comments.
+-- Schema version 6, without its comments.
 SELECT set_config('pulse.caller_path', current_setting('search_path'), true);
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL pulse.is_installing = on;
@@ -171,15 +171,21 @@ BEGIN
     PERFORM pulse.mark_schema_changed();
   END IF;
 END $$;
-CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION pulse.insert_guard_row() RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET enable_seqscan = off AS $$
 DECLARE
   guard_row pg_catalog.tid;
 BEGIN
-  SET CONSTRAINTS pulse.check_commit DEFERRED;
   INSERT INTO pulse.commit_guard VALUES ('') RETURNING ctid INTO guard_row;
   DELETE FROM pulse.commit_guard WHERE ctid OPERATOR(pg_catalog.=) guard_row;
 END $$;
+CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET CONSTRAINTS pulse.check_commit DEFERRED;
+  PERFORM pulse.insert_guard_row();
+END $$;
+CREATE OR REPLACE FUNCTION pulse.record_attachment(source_id bigint, cluster_id bigint) RETURNS text LANGUAGE sql
+RETURN concat(set_config('pulse.cluster_id', cluster_id::text, true), pg_advisory_xact_lock_shared(source_id));
 CREATE OR REPLACE FUNCTION pulse.record_change(table_key bigint, row_keys bigint[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -191,8 +197,7 @@ BEGIN
   IF (keys <> '') IS NOT TRUE THEN
     unused := set_config('pulse.keys',
       concat(' ', array_to_string(coalesce(row_keys, ARRAY[~table_key]) || table_key, ' '), ' '), true);
-    PERFORM set_config('pulse.cluster_id', cluster_id::text, true), pg_advisory_xact_lock_shared(source_id)
-      FROM pulse.installation;
+    PERFORM pulse.record_attachment(source_id, cluster_id) FROM pulse.installation;
     unused := pulse.queue_commit_check();
     RETURN;
   END IF;
@@ -248,6 +253,10 @@ RETURN current_setting('pulse.receipt', true)
     = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes())), 'hex')
   OR current_setting('pulse.receipt', true)
     = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes_with_generation())), 'hex');
+CREATE OR REPLACE FUNCTION pulse.has_confirmed_changes(cluster_id bigint) RETURNS boolean LANGUAGE sql
+RETURN current_setting('pulse.confirmed', true) = cluster_id::text || ':' || pulse.format_changes();
+CREATE OR REPLACE FUNCTION pulse.is_nested_trigger() RETURNS boolean LANGUAGE sql
+RETURN pg_trigger_depth() > 1;
 CREATE OR REPLACE FUNCTION pulse.finish_check() RETURNS text LANGUAGE sql
 RETURN set_config('pulse.keys', '', true) || pulse.require_durable_commit();
 CREATE OR REPLACE FUNCTION pulse.check_commit() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -256,7 +265,13 @@ DECLARE
   unused pg_catalog.text;
 BEGIN
   SELECT * INTO binding FROM pulse.binding;
-  IF binding.cluster_id IS NULL THEN
+  IF pulse.has_confirmed_changes(binding.cluster_id) THEN
+    unused := pulse.finish_check();
+    RETURN NULL;
+  ELSIF pulse.is_nested_trigger() THEN
+    PERFORM pulse.queue_commit_check();
+    RETURN NULL;
+  ELSIF binding.cluster_id IS NULL THEN
     PERFORM pulse.bind_cluster(id, 0) FROM pulse.get_receipt_cluster_id() AS id WHERE pulse.has_receipt(id);
     SELECT * INTO binding FROM pulse.binding;
   END IF;
@@ -388,6 +403,16 @@ LANGUAGE sql STABLE AS $$
       OR number IN (SELECT unnest(conkey) FROM pg_catalog.pg_constraint
                     WHERE conrelid = target AND contype IN ('p', 'u', 'f')))
 $$;
+CREATE OR REPLACE FUNCTION pulse.get_column_seed(table_key bigint, column_name text) RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended(column_name COLLATE "C", table_key);
+CREATE OR REPLACE FUNCTION pulse.format_composite_keys(target regclass, table_key bigint, key_columns text[])
+RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce(string_agg(DISTINCT ';' || seeds, '' ORDER BY ';' || seeds), '') FROM (
+    SELECT string_agg(pulse.get_column_seed(table_key, attname)::text, ',' ORDER BY array_position(conkey, attnum))
+    FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+    WHERE conrelid = target AND contype IN ('p', 'u')
+    GROUP BY pg_constraint.oid HAVING count(*) > 1 AND bool_and(attname = ANY (key_columns))) AS keys(seeds)
+$$;
 CREATE OR REPLACE FUNCTION pulse.refresh_columns(target regclass, added_columns text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -400,6 +425,7 @@ BEGIN
     SELECT coalesce(array_agg(name ORDER BY name), '{}'), coalesce(string_agg(signature, ',' ORDER BY name), '')
       INTO key_columns, new_signature
       FROM pulse.list_hashable_columns(target) WHERE name = ANY (tracked.column_names || added_columns);
+    new_signature := new_signature || pulse.format_composite_keys(target, tracked.table_key, key_columns);
     IF new_signature = tracked.signature THEN
       RETURN;
     END IF;
@@ -412,21 +438,39 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.generate_row_function(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   tracked pulse.tracked_tables := pulse.get_tracked_table(target);
-  row_keys text;
+  row_keys text[];
 BEGIN
-  SELECT format('array_remove(ARRAY[%s]::bigint[], NULL)', string_agg(
+  WITH column_keys AS (
+    SELECT row_name, seed::text,
       format('CASE WHEN %1$s."%2$s" IS NOT NULL THEN hash_array_extended(ARRAY[%1$s."%2$s"], %3$L) END',
-             row_name, replace(column_name, '"', '""'), pulse.get_column_seed(tracked.table_key, column_name)), ', '))
-    INTO row_keys
-    FROM unnest(tracked.column_names) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name;
+             row_name, replace(column_name, '"', '""'), seed) AS expression
+    FROM unnest(tracked.column_names) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name,
+      pulse.get_column_seed(tracked.table_key, column_name) AS seed)
+  SELECT array_agg(expression) INTO row_keys FROM (
+    SELECT expression FROM column_keys
+    UNION ALL SELECT string_agg(expression, ' # ')
+      FROM string_to_table(substring(tracked.signature FROM ';([-0-9,;]+)$'), ';') AS seeds
+        JOIN column_keys ON seed = ANY (string_to_array(seeds, ','))
+      GROUP BY seeds, row_name) AS keys;
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.record_rows_%s() RETURNS trigger LANGUAGE plpgsql AS %L',
     to_hex(tracked.table_key),
-    format('DECLARE unused text; BEGIN unused := pulse.record_change(%L, %s); RETURN NULL; END',
-           tracked.table_key, row_keys));
+    format($body$
+      DECLARE
+        unused text;
+      BEGIN
+        IF current_setting('pulse.keys', true) <> '' THEN
+          unused := pulse.record_change(%L, array_remove(ARRAY[%s]::bigint[], NULL));
+        ELSE
+          unused := set_config('pulse.keys', concat_ws(' ', '', %s, ''), true);
+          PERFORM pulse.record_attachment(source_id, cluster_id) FROM pulse.installation;
+          unused := pulse.insert_guard_row();
+        END IF;
+        RETURN NULL;
+      END $body$,
+      tracked.table_key, array_to_string(row_keys, ', '),
+      array_to_string(row_keys || quote_literal(tracked.table_key), ', ')));
 END $$;
-CREATE OR REPLACE FUNCTION pulse.get_column_seed(table_key bigint, column_name text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(column_name COLLATE "C", table_key);
 CREATE OR REPLACE FUNCTION pulse.enable_triggers(member regclass, table_key bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN

@@ -18,13 +18,14 @@ import java.util.stream.Collectors;
 
 /** Installs the schema {@code pulse} and the triggers of tracked tables. */
 public final class PostgresSchema {
-  private static final int VERSION = 6;
+  private static final int VERSION = Session.SCHEMA_VERSION;
   private static final int MIN_USABLE_VERSION = 4;
   private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
   private static final List<String> SCRIPT_NAMES =
       List.of(
           "schema.sql",
           "lease.sql",
+          "privileges.sql",
           "catalog.sql",
           "writers.sql",
           "tracking.sql",
@@ -150,7 +151,11 @@ public final class PostgresSchema {
 
   private static boolean hasUsableVersion(Connection connection) throws SQLException {
     int version = getVersion(connection);
-    return version >= MIN_USABLE_VERSION && version <= VERSION;
+    // A restore from "pg_dump --schema-only" leaves the tables empty.
+    return version >= MIN_USABLE_VERSION
+        && version <= VERSION
+        && Connections.queryBoolean(
+            connection, "EXISTS (SELECT FROM pulse.installation, pulse.binding)");
   }
 
   /** Returns 0 for version 1 too, which had no number. */

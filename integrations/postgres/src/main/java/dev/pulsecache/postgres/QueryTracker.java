@@ -206,10 +206,8 @@ final class QueryTracker {
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_FUNCTION, "the query may contain a relative time such as 'now'");
     }
-    if (plan.roleDependence() != null && session.missingRoleDeclaration() != null) {
-      throw new UncacheableException(
-          UnsavedReason.UNTRACKED_TABLE,
-          plan.roleDependence() + "; " + session.missingRoleDeclaration());
+    if (plan.roleDependence() != null) {
+      plan.roleDependence().checkDeclared(session);
     }
     Map<Long, Supplier<String>> labelsByKey = new LinkedHashMap<>();
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));

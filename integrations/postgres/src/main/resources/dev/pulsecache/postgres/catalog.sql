@@ -36,6 +36,7 @@ BEGIN
     UNION ALL SELECT concat_ws(' ', xmin, setdatabase, setrole) FROM pg_db_role_setting
       WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_event_trigger WHERE starts_with(evtname, 'pulse_ddl_')
+    UNION ALL SELECT nullif(current_setting('event_triggers', true), 'on')
     UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass
     UNION ALL SELECT id::text FROM pulse.list_shadowing_relations()
     -- REASSIGN OWNED changes all objects of a role, so its oldest one stands for them.

@@ -11,11 +11,24 @@ LANGUAGE sql STABLE AS $$
       AND (typrelid = 0 OR relkind IN ('v', 'c') OR pulse.find_tracked_ancestor(typrelid) IS NOT NULL))
 $$;
 
+-- Returns whether a function could hide the column in "name(row)", or the cast in "name(value)".
+CREATE OR REPLACE FUNCTION pulse.can_hide_column_or_cast(function pg_proc) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT function.pronargs > 0 AND function.pronargs - function.pronargdefaults <= 1 AND (
+    EXISTS (SELECT FROM pg_type WHERE typname = function.proname AND typrelid = 0)
+    OR EXISTS (SELECT FROM pg_type WHERE oid IN (function.proargtypes[0], function.provariadic) AND CASE
+      -- The row of a subquery can have any column.
+      WHEN typtype = 'p' THEN typname ~ '^(record|any(element|compatible)?(nonarray)?)$'
+      WHEN typcategory = 'C' OR EXISTS (SELECT FROM pg_cast JOIN pg_type AS source ON source.oid = castsource
+          WHERE casttarget = pg_type.oid AND source.typcategory = 'C')
+        THEN EXISTS (SELECT FROM pg_attribute WHERE attname = function.proname AND attrelid >= 16384) END))
+$$;
+
 -- Returns whether a schema has another kind of object that could hide one that a cached query uses.
 CREATE OR REPLACE FUNCTION pulse.has_shadowing_objects(namespace oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_operator WHERE oprnamespace = namespace)
     OR EXISTS (SELECT FROM pg_collation WHERE collnamespace = namespace)
     OR EXISTS (SELECT FROM pg_ts_config WHERE cfgnamespace = namespace)
+    OR EXISTS (SELECT FROM pg_proc WHERE CASE WHEN pronamespace = namespace THEN pulse.can_hide_column_or_cast(pg_proc) END)
     OR EXISTS (SELECT FROM pg_proc AS revealed JOIN pg_proc AS namesake USING (proname)
         JOIN pg_language ON pg_language.oid = namesake.prolang
       WHERE revealed.pronamespace = namespace AND namesake.pronamespace <> namespace
@@ -66,6 +79,7 @@ BEGIN
         JOIN pg_language ON pg_language.oid = namesake.prolang
       WHERE changed.oid = object
         AND (lanname IN ('c', 'internal') OR namesake.pronamespace = 'pg_catalog'::regnamespace))
+      OR (SELECT pulse.can_hide_column_or_cast(pg_proc) FROM pg_proc WHERE oid = object)
       -- It may have replaced a C function.
       OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, object, 'e'))
     WHEN 'pg_policy'::regclass THEN (SELECT pulse.find_tracked_ancestor(polrelid) IS NOT NULL
@@ -85,9 +99,16 @@ BEGIN
   IF current_setting('pulse.is_installing', true) = 'on' THEN
     RETURN;
   ELSIF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
-    -- Raises a serialization failure if a table was tracked after the snapshot.
-    PERFORM FROM pulse.installation WHERE pulse.has_transaction_snapshot() FOR SHARE;
-    RETURN;
+    -- Makes track_table wait for this transaction, or waits for it. Raises a serialization failure
+    -- if a table was tracked after the transaction's snapshot.
+    IF pulse.has_transaction_snapshot() OR TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on'
+        OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
+                   WHERE schema_name IS DISTINCT FROM 'pg_temp' AND object_type IS DISTINCT FROM 'index') THEN
+      PERFORM FROM pulse.installation FOR SHARE;
+    END IF;
+    IF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
+      RETURN;
+    END IF;
   END IF;
   PERFORM set_config('pulse.is_installing', 'on', true);
   -- DROP OWNED revokes privileges and removes roles from policies, but reports neither.
@@ -135,7 +156,8 @@ CREATE OR REPLACE FUNCTION pulse.handle_ddl_start() RETURNS event_trigger LANGUA
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   -- After a comment or a quote has begun, a semicolon need not end the statement. Escapes can spell any name.
-  IF current_query() ~* '\mdetach\M[^;]*((--|/\*|["''$]).*)?\mconcurrently\M'
+  -- The session's standard_conforming_strings applies to this body, so a backslash needs E'...'.
+  IF current_query() ~* E'\\mdetach\\M[^;]*((--|/\\*|["''$]).*)?\\mconcurrently\\M'
       AND current_setting('pulse.is_installing', true) IS DISTINCT FROM 'on'
       AND (SELECT is_enforced FROM pulse.binding)
       AND EXISTS (SELECT FROM pg_class WHERE relkind = 'p'
@@ -174,6 +196,7 @@ BEGIN
   END LOOP;
 END $$;
 
+SELECT pulse.restore_tracked_tables();
 SELECT pulse.refresh_tables();
 -- Roots first, since they take over the tracked tables beneath them.
 SELECT pulse.merge_tracked_partitions(relation) FROM pulse.tracked_tables
@@ -189,6 +212,7 @@ GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pulse TO PUBLIC;
 
 SET LOCAL search_path TO DEFAULT;
 SELECT pulse.pin_settings();
+SELECT pulse.pin_event_triggers();
 
 SET LOCAL pulse.is_installing = '';
 SELECT set_config('search_path', current_setting('pulse.caller_path'), true);

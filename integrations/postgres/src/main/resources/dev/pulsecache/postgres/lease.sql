@@ -9,6 +9,8 @@ CREATE SEQUENCE IF NOT EXISTS pulse.lease_holder MINVALUE -1;
 
 -- The time of that advance, in milliseconds since 1970.
 CREATE SEQUENCE IF NOT EXISTS pulse.lease_start;
+-- Always empty. Its lock orders the advances; any role could hold an advisory lock.
+CREATE UNLOGGED TABLE IF NOT EXISTS pulse.generation_lock ();
 
 CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
@@ -39,7 +41,8 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   slack_ms CONSTANT bigint := 500; -- For the interval of the instances' check, and for clock drift.
 BEGIN
-  PERFORM pg_advisory_xact_lock(hashtextextended('pulse.generation', 0));
+  PERFORM pulse.check_service_role();
+  LOCK pulse.generation_lock IN EXCLUSIVE MODE;
   -- A clock that was set back must not extend the lease without a bound.
   PERFORM setval('pulse.lease_start', pulse.get_clock_ms()) FROM pulse.lease_start
     WHERE last_value > pulse.get_clock_ms();

@@ -61,6 +61,11 @@ BEGIN
     WHEN (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtenabled = 'A'
             AND evtname IN ('pulse_ddl_start', 'pulse_ddl_end', 'pulse_ddl_drop'))
       THEN 'DDL is not tracked; run "pulse postgres install" as a superuser'
+    WHEN current_setting('event_triggers', true) = 'off' OR EXISTS (
+        SELECT FROM pg_db_role_setting, unnest(setconfig) AS assignment
+        WHERE assignment ~* '^event_triggers=(of|f|n|0)' AND (setdatabase = 0 AND setrole <> 0
+          OR setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())))
+      THEN 'DDL is not tracked, because event_triggers is off in this session, or by default for the database or a role'
     WHEN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass AND tgenabled = 'A')
       THEN 'the commit check is disabled; run "pulse postgres install" as a superuser'
     WHEN NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN 'no table is tracked; run "pulse postgres track"'
@@ -97,6 +102,8 @@ BEGIN
   END;
   -- LIMIT 0 executes nothing, but would not prevent the compilation of an expensive plan.
   PERFORM set_config('jit', 'off', true);
+  -- Services that were released with version 6 take the first tree that they get.
+  PERFORM set_config('debug_print_parse', 'off', true);
   PERFORM set_config('client_min_messages', 'log', true), set_config('debug_pretty_print', 'off', true),
     set_config('debug_print_rewritten', 'on', true);
 END $$;

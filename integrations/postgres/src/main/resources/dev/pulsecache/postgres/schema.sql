@@ -1,5 +1,5 @@
 -- The tables of the database side of Pulse Cache. The scripts run in one transaction, are
--- idempotent, and upgrade versions 1 to 5. They require PostgreSQL 14 or later.
+-- idempotent, and upgrade versions 1 to 6. They require PostgreSQL 14 or later.
 --
 -- A key is a 64-bit hash, so a collision can only invalidate too much.
 --   0               blocked by DDL that can change the meaning of a query; read with every query
@@ -81,6 +81,12 @@ BEGIN
   END IF;
 END $$;
 
+-- A database that was restored from "pg_dump --schema-only" has the tables without their rows.
+INSERT INTO pulse.binding SELECT (SELECT cluster_id FROM pulse.installation), true
+  WHERE NOT EXISTS (SELECT FROM pulse.binding);
+INSERT INTO pulse.installation (source_id, is_detached) SELECT pulse.generate_id(), NOT is_enforced
+  FROM pulse.binding WHERE NOT EXISTS (SELECT FROM pulse.installation);
+
 -- A crash must not undo a commit on which a cached result relies.
 CREATE OR REPLACE FUNCTION pulse.require_durable_commit() RETURNS text LANGUAGE sql
 RETURN CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END;
@@ -89,12 +95,13 @@ RETURN CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('
 -- Only versions 1 and 2 read the column.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);
 
-CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 6;
+CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 7;
 
 -- Binds the database to the first cluster that uses it.
 CREATE OR REPLACE FUNCTION pulse.bind_cluster(id bigint, instance_lease_ms bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM pulse.check_service_role();
   PERFORM pulse.require_durable_commit();
   UPDATE pulse.installation SET cluster_id = id WHERE cluster_id IS NULL AND NOT is_detached;
   IF FOUND THEN

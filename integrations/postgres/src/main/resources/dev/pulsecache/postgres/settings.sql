@@ -6,27 +6,29 @@ DO $$
 DECLARE
   names CONSTANT text[] := '{role, search_path, row_security, transform_null_equals, array_nulls,
     standard_conforming_strings, timezone, datestyle, intervalstyle, bytea_output, lc_monetary,
-    lc_numeric, lc_time, default_text_search_config}';
+    lc_numeric, lc_time, default_text_search_config, extra_float_digits, gin_fuzzy_search_limit,
+    quote_all_identifiers, timezone_abbreviations, xmlbinary}';
 BEGIN
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.list_setting_names() RETURNS text[] LANGUAGE sql IMMUTABLE RETURN %L::text[];'
     'CREATE OR REPLACE FUNCTION pulse.list_settings() RETURNS text[] LANGUAGE sql STABLE '
     'RETURN ARRAY[current_user::text COLLATE "default", %s]',
-    names, (SELECT string_agg(format('current_setting(%L)', name), ', ') FROM unnest(names[2:]) AS name));
+    names, (SELECT string_agg(format(CASE name
+        -- Drivers set it, and all positive values give the same text.
+        WHEN 'extra_float_digits' THEN 'least(current_setting(%L)::int, 1)::text'
+        ELSE 'current_setting(%L)' END, name), ', ') FROM unnest(names[2:]) AS name));
 END $$;
-
--- Includes settings that drivers change freely, or that few functions read.
-CREATE OR REPLACE FUNCTION pulse.list_pinned_setting_names() RETURNS text[] LANGUAGE sql IMMUTABLE
-RETURN pulse.list_setting_names()
-  || '{extra_float_digits, gin_fuzzy_search_limit, quote_all_identifiers, timezone_abbreviations, xmlbinary}'::text[];
 
 -- Returns why a reload could change a row of pg_settings, or NULL.
 CREATE OR REPLACE FUNCTION pulse.find_reload_problem(name text, source text) RETURNS text
 LANGUAGE sql STABLE
 RETURN CASE WHEN source IN ('default', 'environment variable', 'configuration file')
-    AND lower(name COLLATE "C") = ANY (pulse.list_pinned_setting_names())
+    AND lower(name COLLATE "C") = ANY (pulse.list_setting_names())
   THEN format('a reload of the configuration could change %1$s in this session; run "pulse postgres install" '
     'or "ALTER DATABASE %2$I SET %1$s FROM CURRENT", and open new connections', name, current_database()) END;
+
+-- Only in version 6.
+DROP FUNCTION IF EXISTS pulse.list_pinned_setting_names;
 
 CREATE OR REPLACE FUNCTION pulse.find_unpinned_setting() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -54,6 +56,18 @@ BEGIN
   END LOOP;
 EXCEPTION WHEN insufficient_privilege THEN
   NULL; -- Each miss names the command, which the owner of the database can run.
+END $$;
+
+-- From PostgreSQL 17, a reload could turn off the tracking of DDL before any poll shows that.
+CREATE OR REPLACE FUNCTION pulse.pin_event_triggers() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('event_triggers', true) IS NOT NULL AND NOT EXISTS (
+      SELECT FROM pg_catalog.pg_db_role_setting JOIN pg_catalog.pg_database ON pg_database.oid = setdatabase
+      WHERE datname = current_database() AND setrole = 0 AND 'event_triggers=on' = ANY (setconfig)) THEN
+    EXECUTE format('ALTER DATABASE %I SET event_triggers = on', current_database());
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+  NULL; -- The poll checks the setting.
 END $$;
 
 -- Returns how to declare that every change of roles passes the barrier, or NULL if that is declared.
@@ -101,7 +115,7 @@ BEGIN
           AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user) AND starts_with(assignment, name || '=')
         ORDER BY setrole = 0, setdatabase = 0 LIMIT 1) AS new_value
       FROM pg_catalog.pg_settings
-      WHERE lower(name COLLATE "C") = ANY (pulse.list_pinned_setting_names()) AND source NOT IN ('client', 'session') LOOP
+      WHERE lower(name COLLATE "C") = ANY (pulse.list_setting_names()) AND source NOT IN ('client', 'session') LOOP
     problem := coalesce(problem, pulse.find_reload_problem(entry.name, entry.source));
     -- set_config returns the canonical spelling. The exception undoes it.
     IF (CASE WHEN entry.new_value IS NULL THEN entry.source = ANY (default_sources)

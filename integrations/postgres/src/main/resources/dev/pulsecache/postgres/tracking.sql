@@ -154,7 +154,8 @@ BEGIN
       FROM string_to_table(substring(tracked.signature FROM ';([-0-9,;]+)$'), ';') AS seeds
         JOIN column_keys ON seed = ANY (string_to_array(seeds, ','))
       GROUP BY seeds, row_name) AS keys;
-  -- Most transactions change one row, so a first change avoids the call and the arrays of record_change.
+  -- Most transactions change one row, so a first change avoids the call of record_change.
+  -- The keys are in an array, because a function takes at most 100 arguments.
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.record_rows_%s() RETURNS trigger LANGUAGE plpgsql AS %L',
     to_hex(tracked.table_key),
@@ -165,7 +166,7 @@ BEGIN
         IF current_setting('pulse.keys', true) <> '' THEN
           unused := pulse.record_change(%L, array_remove(ARRAY[%s]::bigint[], NULL));
         ELSE
-          unused := set_config('pulse.keys', concat_ws(' ', '', %s, ''), true);
+          unused := set_config('pulse.keys', concat(' ', array_to_string(ARRAY[%s]::bigint[], ' '), ' '), true);
           PERFORM pulse.record_attachment(source_id, cluster_id) FROM pulse.installation;
           unused := pulse.insert_guard_row();
         END IF;
@@ -222,6 +223,16 @@ BEGIN
   END LOOP;
   RETURN FOUND;
 END $$;
+
+-- A restore from "pg_dump --schema-only" has the triggers, but not their rows in pulse.tracked_tables.
+CREATE OR REPLACE FUNCTION pulse.restore_tracked_tables() RETURNS void LANGUAGE sql AS $$
+  INSERT INTO pulse.tracked_tables (relation, table_key, column_names)
+  SELECT tgrelid, ('x' || lpad(substring(proname FROM '[^_]+$'), 16, '0'))::bit(64)::bigint, ARRAY(
+      SELECT name FROM pulse.list_hashable_columns(tgrelid) WHERE strpos(prosrc, 'NEW."' || replace(name, '"', '""') || '" ') > 0)
+    FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc ON pg_proc.oid = tgfoid
+    WHERE tgname = 'pulse_rows' AND tgparentid = 0 AND pronamespace = 'pulse'::regnamespace
+      AND proname ~ '^record_rows_[0-9a-f]+$' AND tgrelid NOT IN (SELECT relation FROM pulse.tracked_tables)
+$$;
 
 CREATE OR REPLACE FUNCTION pulse.check_owner(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -32,9 +32,12 @@ BEGIN
 END $$;
 
 -- Part of a transaction's first change. The lock shows the transaction to has_ended in a copy of
--- this database on the same server.
+-- this database on the same server. Any role can hold that lock exclusively, so the transaction
+-- then takes another one with the same upper half.
 CREATE OR REPLACE FUNCTION pulse.record_attachment(source_id bigint, cluster_id bigint) RETURNS text LANGUAGE sql
-RETURN concat(set_config('pulse.cluster_id', cluster_id::text, true), pg_advisory_xact_lock_shared(source_id));
+RETURN concat(set_config('pulse.cluster_id', cluster_id::text, true),
+  CASE WHEN NOT pg_try_advisory_xact_lock_shared(source_id)
+    THEN pg_advisory_xact_lock_shared(source_id # (pulse.generate_id() & 4294967295)) END);
 
 -- Records a change. NULL row_keys, or more than about 1,000 keys in total, stand for all rows.
 CREATE OR REPLACE FUNCTION pulse.record_change(table_key bigint, row_keys bigint[]) RETURNS void
@@ -161,7 +164,7 @@ BEGIN
           'its COMMIT. For COPY FROM STDIN, or a view or operator that writes, call '
           'setAutoCommit(false) and commit() on the wrapped connection. After a change, do not run '
           'SET CONSTRAINTS ALL IMMEDIATE or RESET ALL. If the cluster is down, run '
-          '"pulse postgres detach".';
+          '"pulse postgres detach". After a restore, run "pulse postgres install".';
   END IF;
   unused := pulse.finish_check();
   RETURN NULL;
@@ -213,6 +216,6 @@ BEGIN
                      AND bool_or(relation = 'pulse.commit_guard'::regclass
                                  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
                                  OR locktype = 'advisory'
-                                 AND ((classid::bigint << 32) | objid::bigint) = (SELECT source_id FROM pulse.installation)))
+                                 AND classid::bigint = (SELECT (source_id >> 32) & 4294967295 FROM pulse.installation)))
                  ELSE pg_visible_in_snapshot(id, pg_current_snapshot()) END);
 END $$;

@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.jdbc.UncacheableException;
+import dev.pulsecache.postgres.session.InternalQueries;
+import dev.pulsecache.postgres.session.Session;
 import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +96,70 @@ final class CatalogChangeTest extends TrackerTestBase {
             + REVOKE);
 
     assertCountFollowsRoleChanges(COUNT_SQL, grantSql, revokeSql);
+  }
+
+  /** The declaration that most applications make does not cover rows that a policy can hide. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TO staff USING (true)                | GRANT staff TO reader                   | REVOKE staff FROM reader
+          TO staff USING (false)               | ALTER ROLE reader BYPASSRLS             | ALTER ROLE reader NOBYPASSRLS
+          TO staff USING (false)               | ALTER ROLE reader SUPERUSER             | ALTER ROLE reader NOSUPERUSER
+          TO staff USING (false)               | REASSIGN OWNED BY table_owner TO reader | REASSIGN OWNED BY reader TO table_owner
+          AS RESTRICTIVE TO staff USING (false); CREATE POLICY everyone ON prices USING (true) | REVOKE staff FROM reader | GRANT staff TO reader
+          """)
+  void declarationDoesNotCacheRowsThatRoleChangeCanHide(
+      String policy, String showSql, String hideSql) throws SQLException {
+    commitSql(
+        "ALTER TABLE prices ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON prices "
+            + policy
+            + ";"
+            + showSql);
+    pool.setupSql = TRUST_ROLE_CHANGES + "SET ROLE reader";
+    int script = addQueryScript(readerTracker, COUNT_SQL);
+    assertMissMessage(script, "could hide its rows");
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("2");
+
+    executeSql(connection, hideSql);
+
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUBLIC", "reader", "staff, reader"})
+  void declarationCachesRowsOfPolicyForTheRoleItself(String roles) {
+    commitSql(
+        "ALTER TABLE prices ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON prices TO %s USING (id = 1)"
+            .formatted(roles));
+    pool.setupSql = TRUST_ROLE_CHANGES + "SET ROLE reader";
+
+    assertThat(cluster.callUntilCached(READER, SCRIPT, addQueryScript(readerTracker, COUNT_SQL)))
+        .isEqualTo("1");
+  }
+
+  /** No poll sees a membership that is granted and revoked between two of them. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, GRANT table_owner TO reader",
+    "false, GRANT table_owner TO reader",
+    "true, GRANT table_owner TO reader; " + REVOKE
+  })
+  void queryChecksMemberships(boolean isFirstQuery, String changeSql) throws Exception {
+    cacheCount(); // The first use of the database changes the session.
+    var queries = new InternalQueries(connection, 0);
+    Session session = Session.fetch(queries);
+    String sql =
+        isFirstQuery
+            ? queries.addSessionCheck(COUNT_SQL, session)
+            : queries.addTransactionCheck(COUNT_SQL, session);
+    queries.execute(sql, List.of(), List.of());
+
+    executeSql(connection, changeSql);
+
+    assertThatThrownBy(() -> queries.execute(sql, List.of(), List.of()))
+        .isInstanceOf(UncacheableException.class);
   }
 
   @ParameterizedTest

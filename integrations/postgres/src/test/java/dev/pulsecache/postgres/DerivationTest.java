@@ -161,7 +161,7 @@ final class DerivationTest extends TrackerTestBase {
         ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
         CREATE POLICY visible ON prices TO staff USING (true)
         """);
-    Query query = createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE clerk");
+    Query query = createPriceQuery(1).withSetup(TRUST_POLICY_ROLE_CHANGES + "SET ROLE clerk");
     assertThat(cacheQuery(query)).isEqualTo("100");
     Query withDefaults = query.withSetup("SET ROLE clerk");
     assertUncacheable(withDefaults, "100", UnsavedReason.UNTRACKED_TABLE);

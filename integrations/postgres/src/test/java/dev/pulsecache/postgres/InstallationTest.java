@@ -10,6 +10,7 @@ import dev.pulsecache.postgres.barrier.Changes;
 import dev.pulsecache.postgres.generation.Generation;
 import dev.pulsecache.postgres.generation.GenerationSequence;
 import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.session.Session;
 import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.io.IOException;
@@ -17,8 +18,11 @@ import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Installing the schema, and upgrading each released version of it. */
@@ -137,10 +141,12 @@ final class InstallationTest extends TrackerTestBase {
   }
 
   @Test
-  void cachesOnEarlierFunctionsOfVersion6AndReplacesThem() throws Exception {
+  void commitsOnSchemaVersion6AndUpgradesIt() throws Exception {
     installVersion(6);
     PostgresSchema.trackTable(connection, "prices", List.of());
-    assertFresh(createPriceQuery(1), "100", "UPDATE prices SET cents = 7", "7");
+    assertThat(PostgresSchema.describeTracking(connection).getFirst()).contains("upgrade");
+    commitSql("UPDATE prices SET cents = 7");
+    assertUncacheable(createPriceQuery(1), "7", UnsavedReason.DATABASE_DETACHED);
     String identitySql = "SELECT (source_id, binding) FROM pulse.installation, pulse.binding";
     String identity = executeSql(connection, identitySql);
     // This session has compiled the earlier functions.
@@ -184,6 +190,72 @@ final class InstallationTest extends TrackerTestBase {
     assertStaysCached(query, "UPDATE stock SET level = 9 WHERE shop = item");
     executeSql(writer, "UPDATE stock SET level = 2");
     assertThat(runQuery(query)).isEqualTo("2");
+  }
+
+  /** The statements with which a service that was released with version 6 accepts a session. */
+  @Test
+  void acceptsSessionOfEarlierService() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    assertThat(
+            TestSql.queryRows(
+                connection,
+                "SELECT problem, changed_settings, pulse.find_unpinned_setting(), lease_remaining_ms > 0,"
+                    + " pulse.check_session(session_hash, true, (SELECT installation FROM pulse.installation))"
+                    + " FROM pulse.get_lease(), pulse.get_defaults(), pulse.get_session(true)",
+                List.of()))
+        .isEqualTo("null,{},null,t,0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void writesTableWithManyKeyColumns(int version) throws Exception {
+    if (version < Session.SCHEMA_VERSION) {
+      installVersion(version);
+    }
+    executeSql(
+        connection,
+        IntStream.range(0, 120)
+            .mapToObj(index -> "key_" + index + " int UNIQUE")
+            .collect(
+                Collectors.joining(
+                    ", ", "CREATE TABLE wide (", "); SELECT pulse.track_table('wide')")));
+
+    PostgresSchema.installSchema(connection);
+
+    var query = new Query("SELECT count(*) FROM wide WHERE key_119 = 1");
+    assertStaysCached(query, "DELETE FROM wide; INSERT INTO wide (key_119) VALUES (2)");
+    assertFresh(query, "0", "INSERT INTO wide (key_119) VALUES (1)", "1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, install", "7, install", "7, track"})
+  void repairsRestoreWithoutRows(int version, String command) throws Exception {
+    if (version < Session.SCHEMA_VERSION) {
+      installVersion(version);
+    }
+    executeSql(
+        connection,
+        """
+        CREATE TABLE stock (shop int, units int) PARTITION BY LIST (shop);
+        CREATE TABLE stock_1 PARTITION OF stock DEFAULT;
+        SELECT pulse.track_table('prices', '{category}'), pulse.track_table('stock')
+        """);
+    executeSql(connection, "TRUNCATE pulse.installation, pulse.binding, pulse.tracked_tables");
+    assertThatThrownBy(() -> Attachment.detachDatabase(connection, _ -> {}))
+        .hasMessage(Session.INSTALLATION_HINT);
+
+    if (command.equals("install")) {
+      PostgresSchema.installSchema(connection);
+    } else {
+      PostgresSchema.trackTable(connection, "prices", List.of());
+    }
+
+    var query = new Query("SELECT cents FROM prices WHERE category = 'fruit'");
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    assertFresh(query, "100", "UPDATE prices SET cents = 5", "5");
+    assertFresh(
+        new Query("SELECT units FROM stock"), "none", "INSERT INTO stock VALUES (1, 7)", "7");
+    assertFresh(new Query("SELECT units FROM stock"), "7", "TRUNCATE stock_1", "none");
   }
 
   /** Earlier releases read these settings, and send only the digest. */

@@ -4,12 +4,16 @@ import static dev.pulsecache.postgres.ExternalDeclaration.SESSION_QUERY;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reload of the server's configuration changes no cached result. */
 final class PinnedSettingsTest extends TrackerTestBase {
@@ -62,6 +66,43 @@ final class PinnedSettingsTest extends TrackerTestBase {
 
     assertThat(server.runPsql("SHOW TimeZone")).isEqualTo(timeZone);
     assertThat(server.runPsql(SESSION_QUERY)).isEqualTo(session).matches("-?\\d+");
+  }
+
+  @Test
+  void dependsOnTablesOfViewWhileTheServerPrintsParseTrees() throws SQLException {
+    executeSql(connection, "CREATE VIEW offers AS TABLE prices");
+    reloadConfiguration("SET debug_print_parse = on");
+
+    assertFresh(
+        new Query("SELECT cents FROM offers WHERE id = 1"),
+        "100",
+        "UPDATE prices SET cents = 5",
+        "5");
+  }
+
+  @Test
+  void reloadDoesNotTurnOffEventTriggers() throws SQLException {
+    assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 17);
+    reloadConfiguration("SET event_triggers = off");
+
+    assertThatThrownBy(() -> executeSql(connection, "ALTER TABLE prices DROP cents"))
+        .hasMessageContaining(REFUSAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DATABASE postgres RESET event_triggers",
+        "ROLE migrator SET event_triggers = false"
+      })
+  void doesNotCacheWhileEventTriggersMayBeOff(String change) throws Exception {
+    assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 17);
+    executeSql(connection, "CREATE ROLE migrator; ALTER " + change);
+    try (AutoCloseable _ = () -> executeSql(connection, "DROP ROLE migrator")) {
+      reloadConfiguration("SET event_triggers = off");
+
+      assertMissMessage(addQueryScript(tracker, BYTES_SQL), "event_triggers is off");
+    }
   }
 
   @Test

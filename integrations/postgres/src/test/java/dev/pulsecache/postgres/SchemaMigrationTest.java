@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.StoreCluster;
 import java.sql.Connection;
@@ -139,7 +140,7 @@ final class SchemaMigrationTest extends TrackerTestBase {
     assertUncacheable(withDefaults, "100", UnsavedReason.UNTRACKED_TABLE);
 
     assertFresh(
-        createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE auditor"),
+        createPriceQuery(1).withSetup(TRUST_POLICY_ROLE_CHANGES + "SET ROLE auditor"),
         "100",
         "DROP OWNED BY auditors",
         "none");
@@ -179,6 +180,7 @@ final class SchemaMigrationTest extends TrackerTestBase {
             "DROP INDEX CONCURRENTLY by_cents",
             "CREATE VIEW cheap AS SELECT * FROM prices",
             "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql RETURN 1",
+            "CREATE FUNCTION label(prices) RETURNS int RETURN 1; CREATE FUNCTION cents(int) RETURNS int RETURN 1",
             "CREATE TEMP TABLE scratch (id int); DROP TABLE scratch",
             "COMMENT ON TABLE prices IS 'x'; GRANT SELECT ON prices TO PUBLIC",
             "GRANT USAGE ON SCHEMA public TO PUBLIC",
@@ -263,6 +265,10 @@ final class SchemaMigrationTest extends TrackerTestBase {
           CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions | GRANT USAGE ON SCHEMA extensions TO PUBLIC
           CREATE VIEW fruit AS SELECT 1 AS id | GRANT USAGE ON TYPE fruit TO PUBLIC; CREATE OR REPLACE VIEW fruit AS SELECT 2 AS id
           CREATE EXTENSION fuzzystrmatch | CREATE OR REPLACE FUNCTION soundex(text) RETURNS text LANGUAGE sql RETURN 'a'
+          SELECT 1 | CREATE FUNCTION cents(prices) RETURNS int RETURN 7
+          SELECT 1 | CREATE FUNCTION total(anyelement, int = 0) RETURNS int LANGUAGE sql AS 'SELECT 7'
+          CREATE TYPE mood AS ENUM ('sad') | CREATE FUNCTION mood(text) RETURNS int RETURN 7
+          CREATE SCHEMA extensions; CREATE FUNCTION extensions.cents(prices) RETURNS int RETURN 7 | GRANT USAGE ON SCHEMA extensions TO PUBLIC
           """)
   void refusesDdlThatReplacesWhatNameMeans(String setupSql, String migration) {
     commitSql(setupSql);
@@ -272,8 +278,9 @@ final class SchemaMigrationTest extends TrackerTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/* a; b */", "-- a; b\n"})
-  void refusesConcurrentDetachWithSemicolonInComment(String comment) throws SQLException {
+  @CsvSource({"/* a; b */, on", "'-- a; b\n', on", "'', off"})
+  void refusesConcurrentDetach(String comment, String conformingStrings) throws SQLException {
+    executeSql(connection, "SET standard_conforming_strings = " + conformingStrings);
     commitSql(
         "CREATE TABLE stock (shop int) PARTITION BY LIST (shop); CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1); SELECT pulse.track_table('stock')");
 
@@ -299,6 +306,24 @@ final class SchemaMigrationTest extends TrackerTestBase {
                 executeSql(
                     connection, "ALTER TABLE shops ALTER id TYPE int USING id * 100; COMMIT"))
         .hasMessageContaining("could not serialize");
+  }
+
+  @Test
+  void trackingOfFirstTableWaitsForOpenDdl() throws Exception {
+    commitSql("SELECT pulse.untrack_table('prices'); CREATE TYPE mood AS ENUM ('sad')");
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      executeSql(connection, "BEGIN; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'");
+      var tracking = executor.submit(() -> commitSql("SELECT pulse.track_table('prices')"));
+      StoreCluster.waitUntil(
+          () ->
+              tracking.isDone()
+                  || Connections.queryBoolean(
+                      connection, "EXISTS (SELECT FROM pg_locks WHERE NOT granted)"));
+      boolean hasWaited = !tracking.isDone();
+      executeSql(connection, "COMMIT");
+      tracking.get();
+      assertThat(hasWaited).isTrue();
+    }
   }
 
   @Test

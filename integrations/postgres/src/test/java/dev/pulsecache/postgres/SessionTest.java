@@ -90,6 +90,58 @@ final class SessionTest extends TrackerTestBase {
   }
 
   @Test
+  void doesNotCacheRemainingSessionOfThePoolsFormerRole() throws SQLException {
+    pool.setJdbcUrl(pool.getJdbcUrl().replace("user=app&", ""));
+    pool.setUsername("postgres");
+    int script = addPoolScript(INTERVAL_SQL);
+    cluster.callUntilCached(READER, SCRIPT, script);
+    waitUntil(() -> pool.getHikariPoolMXBean().getTotalConnections() == 3);
+
+    pool.getHikariConfigMXBean().setUsername("app");
+    pool.getHikariPoolMXBean().softEvictConnections();
+    assertDropped(script);
+
+    assertMissMessage(addSessionScript(INTERVAL_SQL), "no longer connects as role postgres");
+    cluster.callUntilCached(READER, SCRIPT, script);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          timezone_abbreviations = 'India' | timestamptz '2030-01-01 12:00 IST' = '2030-01-01 12:00+05:30' | f | t
+          extra_float_digits = 0           | (0.1::float8 + 0.2::float8)::text | 0.30000000000000004 | 0.3
+          quote_all_identifiers = on       | length(format('%I', 'a'))         | 1 | 3
+          xmlbinary = hex                  | 1                                 | 1 | 1
+          gin_fuzzy_search_limit = 5       | 1                                 | 1 | 1
+          """)
+  void resultOfOldSessionEndsWithChangedDefault(
+      String assignment, String expression, String before, String after) throws Exception {
+    int script = addPoolScript("SELECT " + expression + " FROM prices WHERE id = 1");
+    cluster.callUntilCached(READER, SCRIPT, script);
+    waitUntil(() -> pool.getHikariPoolMXBean().getTotalConnections() == 3);
+    String name = assignment.substring(0, assignment.indexOf(' '));
+    try (AutoCloseable _ = () -> executeSql(connection, "ALTER ROLE app RESET " + name)) {
+      commitSql("ALTER ROLE app SET " + assignment);
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo(before);
+
+      pool.getHikariPoolMXBean().softEvictConnections();
+
+      assertDropped(script);
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo(after);
+    }
+  }
+
+  /** Earlier versions of the JDBC driver do this. */
+  @Test
+  void cachesSessionThatRaisedFloatDigits() throws SQLException {
+    executeSql(connection, "SET extra_float_digits = 3");
+    cluster.callUntilCached(READER, SCRIPT, addSessionScript(INTERVAL_SQL));
+  }
+
+  @Test
   void cachesForSubclassOfPoolThatOverridesNothing() {
     try (var subclassPool = new HikariDataSource() {};
         var subclassTracker = new PostgresTracker(subclassPool)) {

@@ -8,6 +8,7 @@ import dev.pulsecache.postgres.generation.Generation;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One instance polls for another, which keeps every bound of an own poll. */
 final class SharedPollTest extends TrackerTestBase {
+  /** Of 16 uses of the two pools. */
+  private static final int MAX_CHECK_COUNT = 3;
+
   private static int databaseCount;
 
   @AutoClose private PooledInstance first;
@@ -23,9 +27,16 @@ final class SharedPollTest extends TrackerTestBase {
   private PooledInstance poller;
   private PooledInstance follower;
 
+  @BeforeAll
+  static void createRole() throws SQLException {
+    try (Connection session = server.openConnection()) {
+      executeSql(session, "CREATE ROLE restricted LOGIN");
+    }
+  }
+
   /**
-   * Returns once one instance has kept its result without a query, while the other polled for over
-   * a second.
+   * Returns once one instance has kept its result with one check of its pool a second, while the
+   * other polled for over two seconds.
    */
   @BeforeEach
   void waitUntilOneInstanceFollows() throws SQLException {
@@ -42,11 +53,11 @@ final class SharedPollTest extends TrackerTestBase {
           waitUntil(
               () ->
                   first.borrowCount.get() + second.borrowCount.get()
-                      > firstCount + secondCount + 6);
-          boolean isFirstFollower = first.borrowCount.get() == firstCount;
+                      > firstCount + secondCount + 15);
+          boolean isFirstFollower = first.borrowCount.get() <= firstCount + MAX_CHECK_COUNT;
           poller = isFirstFollower ? second : first;
           follower = isFirstFollower ? first : second;
-          return (isFirstFollower || second.borrowCount.get() == secondCount)
+          return (isFirstFollower || second.borrowCount.get() <= secondCount + MAX_CHECK_COUNT)
               && follower.hasResult();
         });
   }
@@ -89,6 +100,14 @@ final class SharedPollTest extends TrackerTestBase {
 
       assertThat(follower.hasResult()).isFalse();
     }
+  }
+
+  @Test
+  void followerDropsResultsWhenItsPoolGetsAnotherRole() throws SQLException {
+    follower.pool.getHikariConfigMXBean().setUsername("restricted");
+    follower.pool.getHikariPoolMXBean().softEvictConnections();
+
+    waitUntil(() -> !follower.hasResult());
   }
 
   @Test

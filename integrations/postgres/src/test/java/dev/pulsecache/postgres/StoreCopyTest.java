@@ -209,7 +209,8 @@ final class StoreCopyTest extends TrackerTestBase {
   @Test
   void serverEndsTheWaitForAnotherAdvance() throws SQLException {
     cacheQuery(createPriceQuery(1));
-    String waitersSql = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    String waitersSql =
+        "SELECT pid FROM pg_locks WHERE relation = 'pulse.generation_lock'::regclass AND NOT granted";
     executeSql(connection, "BEGIN; SELECT pulse.advance_generation(0, 0)");
     List<String> waiterIds = new ArrayList<>();
     waitUntil(() -> waiterIds.addAll(Connections.queryColumn(connection, waitersSql)));

@@ -46,6 +46,8 @@ abstract class TrackerTestBase {
   static final String WRITER = "app-1";
   static final String REFUSAL = "did not pass the write barrier";
   static final String TRUST_ROLE_CHANGES = "SET pulse.trust_role_changes = on;";
+  static final String TRUST_POLICY_ROLE_CHANGES =
+      TRUST_ROLE_CHANGES + "SET pulse.trust_policy_role_changes = on;";
   static final String PARTITION_PRICES =
       """
       ALTER TABLE prices RENAME TO old_prices;

@@ -41,8 +41,13 @@ public final class DisabledPulseAutoConfiguration {
     try (Connection connection = dataSource.getConnection();
         ResultSet tables = connection.getMetaData().getTables(null, "pulse", "binding", null);
         Statement statement = connection.createStatement()) {
-      return tables.next()
-          && statement.executeQuery("SELECT FROM pulse.binding WHERE is_enforced").next();
+      boolean isEnforced =
+          tables.next()
+              && statement.executeQuery("SELECT FROM pulse.binding WHERE is_enforced").next();
+      if (!connection.getAutoCommit()) {
+        connection.commit(); // HikariCP would roll back the role and schema that it has set.
+      }
+      return isEnforced;
     } catch (SQLException e) {
       logger.warn("Cannot check whether the database requires the write barrier: {}", e.toString());
       return false;

@@ -85,11 +85,21 @@ final class Catalog {
           SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (?::oid[])))
         AND NOT CASE WHEN function.oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace
           THEN provolatile = 'i' OR (provolatile = 's' AND proname ~ ?)
-          ELSE provolatile = 'i' AND prokind = 'f' AND proname !~ '^(gen_|uuid_generate_v[14]|pgp_.*encrypt)'
+          ELSE provolatile = 'i' AND prokind = 'f' AND proname !~ '^(gen_|uuid_generate_v[14]|pgp_.*encrypt|populate_record$)'
             AND lanname IN ('c', 'internal') AND EXISTS (
               SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_extension extension ON extension.oid = refobjid
               WHERE classid = function.tableoid AND objid = function.oid AND deptype = 'e'
                 AND extname = ANY (?::name[])) END
+      """;
+
+  /**
+   * The index methods of extensions, such as HNSW, return approximate neighbors. Those depend on
+   * rows that the query does not select, and on indexes and settings, which pass no barrier.
+   */
+  private static final String APPROXIMATE_OPERATOR_SQL =
+      """
+      SELECT amopopr::regoperator::text FROM pg_catalog.pg_amop
+      WHERE amopopr = ANY (?::oid[]) AND amoppurpose = 'o' AND amopmethod >= 16384
       """;
 
   /**
@@ -165,7 +175,7 @@ final class Catalog {
   private final Map<Long, Relation> relations = new HashMap<>();
   private final Map<Long, Equality> equalities = new HashMap<>();
   private final Map<Long, Type> types = new HashMap<>();
-  private @Nullable String roleDependence;
+  private @Nullable RoleDependence roleDependence;
 
   /** Throws {@link UncacheableException} if one of {@code inputs} is not tracked. */
   Catalog(InternalQueries queries, QueryInputs inputs, Session session)
@@ -176,6 +186,7 @@ final class Catalog {
     queries.execute(
         Stream.of(
                 UNTRACKED_FUNCTION_SQL,
+                APPROXIMATE_OPERATOR_SQL,
                 TYPES_SQL,
                 EQUALITIES_SQL,
                 RELATIONS_SQL,
@@ -189,6 +200,7 @@ final class Catalog {
                     operatorIds,
                     new Parameter.Literal(SETTING_DEPENDENT_FUNCTIONS),
                     new Parameter.Literal(PURE_EXTENSIONS),
+                    operatorIds,
                     formatArray(inputs.typeIds.stream()),
                     operatorIds,
                     relationIds,
@@ -198,11 +210,12 @@ final class Catalog {
         List.of(
             _ -> {},
             Catalog::rejectFunction,
+            Catalog::rejectOperator,
             this::addType,
             this::addEquality,
             this::addRelation,
             this::addColumn,
-            row -> roleDependence = row.getString(1)));
+            row -> roleDependence = new RoleDependence(row.getString(1), row.getBoolean(2))));
   }
 
   static Parameter formatArray(Stream<Long> ids) {
@@ -214,6 +227,12 @@ final class Catalog {
     throw new UncacheableException(
         UnsavedReason.UNTRACKED_FUNCTION,
         "function " + row.getString(1) + " may read more than its arguments");
+  }
+
+  private static void rejectOperator(ResultSet row) throws SQLException, UncacheableException {
+    throw new UncacheableException(
+        UnsavedReason.UNTRACKED_FUNCTION,
+        "operator " + row.getString(1) + " may use an approximate index");
   }
 
   private void addType(ResultSet row) throws SQLException, UncacheableException {
@@ -274,7 +293,7 @@ final class Catalog {
   }
 
   /** Returns how a change of roles could change the query's rows or make it fail, or null. */
-  @Nullable String findRoleDependence() {
+  @Nullable RoleDependence findRoleDependence() {
     return roleDependence;
   }
 

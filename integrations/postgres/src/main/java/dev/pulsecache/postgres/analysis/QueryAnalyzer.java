@@ -28,6 +28,11 @@ public final class QueryAnalyzer {
   private static final String ALIAS = "pulse_analysis";
 
   /**
+   * Other settings make the server send trees without views and policies. It translates no title.
+   */
+  private static final String TREE_TITLE = "rewritten parse tree:";
+
+  /**
    * The server sends the tree before it reads the parameters, and the driver reads nothing until it
    * has sent them. So they must fit in the sockets' buffers.
    */
@@ -100,7 +105,7 @@ public final class QueryAnalyzer {
             + ";SELECT FROM (%s) AS %s LIMIT 0 /* %d */"
                 .formatted(query.template(), ALIAS, analysisCount.incrementAndGet());
     try {
-      for (String detail : queries.collectMessages(sql, query.parameters())) {
+      for (String detail : queries.collectMessages(sql, query.parameters(), TREE_TITLE)) {
         if (detail.contains(ALIAS)) {
           return TreeNode.parseList(detail).getFirst();
         }

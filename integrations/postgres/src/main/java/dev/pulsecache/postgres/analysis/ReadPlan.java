@@ -32,7 +32,7 @@ public sealed interface ReadPlan {
       List<Fragment> keyQueries,
       boolean hasTimeConstant,
       List<Integer> timeParameterIndexes,
-      @Nullable String roleDependence)
+      @Nullable RoleDependence roleDependence)
       implements ReadPlan {}
 
   record TableKey(String name, long key) {}

@@ -1,21 +1,31 @@
 package dev.pulsecache.postgres.analysis;
 
 import dev.pulsecache.postgres.jdbc.Parameter;
+import dev.pulsecache.postgres.jdbc.UncacheableException;
+import dev.pulsecache.postgres.session.Session;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The catalog query that says how a change of roles could change a query's rows or make it fail.
- * PostgreSQL fires no event trigger for such a change, so it can skip the barrier.
+ * How a change of roles could change a query's rows or make it fail. PostgreSQL fires no event
+ * trigger for such a change, so it can skip the barrier.
  *
  * <p>A privilege is safe only if nothing but {@code REVOKE} or {@code DROP OWNED}, which do fire
  * one, can remove it. That holds for a grant to {@code PUBLIC}. A grant to the role itself ends if
  * {@code REASSIGN OWNED} gives the object to that role and takes it away again, so it is safe only
  * if the owner is a built-in role, whose objects that command refuses. For the same reason, only a
  * built-in role is sure to remain the owner of a view, whose privileges apply to the view's tables.
+ *
+ * <p>Row security can hide a row after a change of roles unless the role sees it by a policy for
+ * {@code PUBLIC} or for the role itself, and no restrictive policy names only other roles.
+ *
+ * @param canHideRows whether row security can hide rows after such a change
  */
-final class RoleDependence {
-  /** Returns one text for each dependence. Built-in roles have an oid below 16384. */
+public record RoleDependence(String description, boolean canHideRows) {
+  /**
+   * Returns at most one row. Built-in roles have an oid below 16384; the first superuser has 10.
+   */
   static final String SQL =
       """
       WITH reader AS (SELECT oid AS id FROM pg_catalog.pg_roles WHERE rolname = current_user),
@@ -44,13 +54,20 @@ final class RoleDependence {
             WHERE oid IN (TABLE used_schemas) AND has_schema_privilege(oid, 'USAGE') OR EXISTS (
               SELECT FROM path WHERE CASE WHEN is_user THEN nspname = current_user
                 ELSE text = '"' || replace(nspname, '"', '""') || '"' OR lower(text COLLATE "C") = nspname END))
-      SELECT format('table %s has row security', oid::regclass) FROM reads WHERE relrowsecurity
+      SELECT format('table %s has row security', reads.oid::regclass), CASE
+          WHEN view_owner <> 0 OR reader.id = 10 THEN view_owner NOT IN (0, 10)
+          ELSE (SELECT rolsuper OR rolbypassrls FROM pg_catalog.pg_roles WHERE oid = reader.id)
+            OR NOT relforcerowsecurity AND pg_has_role(reader.id, relowner, 'USAGE')
+            OR EXISTS (SELECT FROM pg_catalog.pg_policy, unnest(polroles) AS target
+              WHERE polrelid = reads.oid AND polcmd IN ('r', '*') AND CASE WHEN NOT polroles && ARRAY[0, reader.id]::oid[]
+                THEN NOT polpermissive OR pg_has_role(reader.id, target, 'USAGE') END) END
+        FROM reads, reader WHERE relrowsecurity
       UNION ALL
-      SELECT format('roles and owners decide the %s privilege on %s', type, object) FROM privileges
+      SELECT format('roles and owners decide the %s privilege on %s', type, object), false FROM privileges
       WHERE NOT EXISTS (SELECT FROM aclexplode(acl)
         WHERE privilege_type = type AND (grantee = 0 OR grantee = role AND owner < 16384))
       UNION ALL
-      SELECT format('the name of the role decides whether $user in search_path selects schema %s', oid::regnamespace)
+      SELECT format('the name of the role decides whether $user in search_path selects schema %s', oid::regnamespace), false
       FROM pg_catalog.pg_namespace
       WHERE EXISTS (SELECT FROM path WHERE is_user) AND nspname !~ '^(pg_.*|public)$'
         AND (nspname = current_user AND oid IN (TABLE used_schemas) OR oid IN (
@@ -64,10 +81,8 @@ final class RoleDependence {
             UNION SELECT cfgnamespace FROM pg_catalog.pg_ts_config
             UNION SELECT typnamespace FROM pg_catalog.pg_type WHERE typname IN (
               SELECT typname FROM pg_catalog.pg_type GROUP BY typname HAVING count(*) > 1)))
-      LIMIT 1
+      ORDER BY 2 DESC LIMIT 1
       """;
-
-  private RoleDependence() {}
 
   static List<Parameter> listParameters(QueryInputs inputs) {
     return Stream.of(
@@ -78,5 +93,19 @@ final class RoleDependence {
             inputs.typeIds.stream())
         .map(Catalog::formatArray)
         .toList();
+  }
+
+  /** Throws unless the declarations of {@code session} cover this dependence. */
+  public void checkDeclared(Session session) throws UncacheableException {
+    if (session.missingRoleDeclaration() != null) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_TABLE, description + "; " + session.missingRoleDeclaration());
+    }
+    if (canHideRows && !session.trustsPolicyRoles()) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_TABLE,
+          description
+              + ", and a change of roles could hide its rows; name the role itself or PUBLIC in its policies, or see pulse.trust_policy_role_changes in the PostgreSQL guide");
+    }
   }
 }

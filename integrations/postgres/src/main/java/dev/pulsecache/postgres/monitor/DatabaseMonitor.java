@@ -61,6 +61,7 @@ public final class DatabaseMonitor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(DatabaseMonitor.class);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final long POLL_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(2 * POLL_INTERVAL_MS);
+  private static final long POOL_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long RESOLVER_INTERVAL_MS = 1000;
   private static final long TICK_INTERVAL_MS = 100;
   private static final long NO_LEASE = Long.MIN_VALUE;
@@ -106,6 +107,7 @@ public final class DatabaseMonitor implements AutoCloseable {
   private volatile @Nullable String attachmentProblem;
   private volatile long connectionRequestedAtNs = NOT_WAITING;
   private volatile long lockWaiterCount;
+  private volatile long nextPoolCheckNs = Long.MIN_VALUE;
 
   /** The server of the last admitted read, or 0. */
   private volatile long watchedStartId;
@@ -178,7 +180,8 @@ public final class DatabaseMonitor implements AutoCloseable {
         session.database().equals(confirmedDatabase)
             && storeLease.isHeld()
             && !generationRenewer.hasCheckFailed()
-            && sessions.hasCurrentDefaults(session);
+            && sessions.hasCurrentDefaults(session)
+            && !sessions.hasFormerLoginRole(session);
     if (isAdmitted && watchedStartId != session.database().startId()) {
       watchedStartId = session.database().startId();
     }
@@ -276,7 +279,7 @@ public final class DatabaseMonitor implements AutoCloseable {
   @CanIgnoreReturnValue
   private boolean confirmAttachment(Session session, long startNs) throws UncacheableException {
     Session.Database database = session.database();
-    sharedPoll.observeDatabase(database);
+    sharedPoll.observeSession(session);
     if (database.isDetached()) {
       throw reportDetached(DETACHED_MESSAGE);
     }
@@ -365,11 +368,29 @@ public final class DatabaseMonitor implements AutoCloseable {
 
   /** Only an own poll shows whether waiting commits have exhausted the pool. */
   private void pollUnlessFollowing() {
+    if (isFollowing() && mayHoldGrants.get() && store.getMonotonicNs() >= nextPoolCheckNs) {
+      checkPool();
+    }
     if (!isFollowing() || store.stalledCommits.hasSlowCalls()) {
       pollDatabase();
       if (publicationPermit.tryAcquire()) {
         executor.execute(this::publishPoll); // The store must not delay the next poll.
       }
+    }
+  }
+
+  /**
+   * No poll of another instance shows that this one's pool has another server, role or settings.
+   */
+  private void checkPool() {
+    nextPoolCheckNs = store.getMonotonicNs() + POOL_CHECK_INTERVAL_NS;
+    try {
+      sharedPoll.observePool(
+          Connections.useConnectionWithTimeout(
+              dataSource, POLL_TIMEOUT, SharedPoll.PoolState::fetch));
+    } catch (SQLException e) {
+      sharedPoll.discardPoll();
+      logger.debug("Cannot check the sessions of the pool", e);
     }
   }
 
@@ -446,7 +467,7 @@ public final class DatabaseMonitor implements AutoCloseable {
             "Dropped the results derived from PostgreSQL, because the settings of the pool's sessions have changed");
       }
       if (session.database().isDetached()) {
-        sharedPoll.observeDatabase(session.database());
+        sharedPoll.observeSession(session);
         var _ = reportDetached(DETACHED_MESSAGE);
       } else if (!confirmAttachment(session, startNs)) {
         if (needsBinding(session.database())) {

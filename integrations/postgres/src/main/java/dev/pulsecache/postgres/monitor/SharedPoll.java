@@ -11,6 +11,10 @@ import dev.pulsecache.postgres.session.Session;
 import dev.pulsecache.postgres.store.StoreAccess;
 import dev.pulsecache.store.client.ReservedTables;
 import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -60,7 +64,25 @@ final class SharedPoll {
   /** A poll that began at or after {@code startNs}. */
   record Poll(State state, long leaseRemainingMs, long startNs) {}
 
-  private record OwnPoll(Key<Report> key, Poll poll) {}
+  /** What can change in one instance alone: the server, role and settings of its pool. */
+  record PoolState(long startId, String loginRole, String settings) {
+    static PoolState fromSession(Session session) {
+      return new PoolState(session.database().startId(), session.loginRole(), session.settings());
+    }
+
+    /** Unlike a poll, this reads no catalog. */
+    static PoolState fetch(Connection connection) throws SQLException {
+      try (PreparedStatement query =
+              connection.prepareStatement(
+                  "SELECT pulse.get_start_id(), session_user, pulse.list_settings()::text");
+          ResultSet row = query.executeQuery()) {
+        row.next();
+        return new PoolState(row.getLong(1), row.getString(2), row.getString(3));
+      }
+    }
+  }
+
+  private record OwnPoll(Key<Report> key, Poll poll, PoolState pool) {}
 
   private final StoreAccess store;
   private final long pollerId = new SecureRandom().nextLong();
@@ -107,7 +129,8 @@ final class SharedPoll {
             TABLE.getKey(
                 session.database().sourceId(),
                 UUID.nameUUIDFromBytes(pool.getBytes(UTF_8)).toString()),
-            new Poll(state, session.lease().remainingMs(), startNs));
+            new Poll(state, session.lease().remainingMs(), startNs),
+            PoolState.fromSession(session));
   }
 
   /** Makes this instance poll by itself, until the next {@link #recordPoll}. */
@@ -116,8 +139,17 @@ final class SharedPoll {
   }
 
   /** Records what any connection of this instance has shown. */
-  void observeDatabase(Session.Database database) {
-    lastDatabase = database;
+  void observeSession(Session session) {
+    lastDatabase = session.database();
+    observePool(PoolState.fromSession(session));
+  }
+
+  /** Makes this instance poll by itself if {@code pool} differs from that of its last poll. */
+  void observePool(PoolState pool) {
+    OwnPoll own = ownPoll;
+    if (own != null && !own.pool.equals(pool)) {
+      discardPoll();
+    }
   }
 
   /** Returns the recent poll of another instance that replaces an own one, or null. */

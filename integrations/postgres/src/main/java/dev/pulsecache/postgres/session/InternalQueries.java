@@ -68,15 +68,21 @@ public final class InternalQueries {
   public String addTransactionCheck(String query, Session session) {
     return addOffset(
         query,
-        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL THEN "
+        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL OR "
+            + Session.MEMBERSHIP_HASH_SQL
+            + " <> "
+            + session.membershipHash()
+            + " THEN "
             + formatCheck(session, "NULL")
             + " END");
   }
 
   private String formatCheck(Session session, String installation) {
     return "pulse.check_session('"
-        + session.hash()
-        + "', "
+        + (session.hash() ^ session.membershipHash())
+        + "'::bigint # "
+        + Session.MEMBERSHIP_HASH_SQL
+        + ", "
         + isAutoCommit
         + ", "
         + installation
@@ -140,8 +146,8 @@ public final class InternalQueries {
     return statement.getResultSet();
   }
 
-  /** Runs {@code sql}, and returns the details of its messages. */
-  public List<String> collectMessages(String sql, List<Parameter> parameters)
+  /** Runs {@code sql}, and returns the details of its messages that have the text {@code title}. */
+  public List<String> collectMessages(String sql, List<Parameter> parameters, String title)
       throws SQLException, UncacheableException {
     // With preferQueryMode=simple, each statement would be a transaction by itself.
     String script = isAutoCommit ? "BEGIN;" + sql + ";ROLLBACK" : addSavepoint(sql);
@@ -153,7 +159,7 @@ public final class InternalQueries {
           warning != null;
           warning = warning.getNextWarning()) {
         String detail = PostgresDriver.findDetail(warning);
-        if (detail != null) {
+        if (detail != null && title.equals(warning.getMessage())) {
           details.add(detail);
         }
       }

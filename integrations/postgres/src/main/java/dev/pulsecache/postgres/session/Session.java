@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint changes with the meaning of statements
  * @param hash the argument of {@code pulse.check_session}
+ * @param membershipHash shows a query a membership that is granted and revoked between two polls
  * @param settings the values of the settings on which a result can depend
  * @param changedSettings the names of the settings that differ from their defaults
  * @param defaults "NAME=VALUE" for each setting
  * @param missingRoleDeclaration how to declare that every change of roles passes the barrier, or
  *     null if that is declared
+ * @param trustsPolicyRoles whether that is declared for the roles of row security too
  * @param problem why grants would not protect the next query, or null
  */
 public record Session(
@@ -28,13 +30,20 @@ public record Session(
     StoreLease.State lease,
     long fingerprint,
     long hash,
+    long membershipHash,
     String loginRole,
     String settings,
     List<String> changedSettings,
     List<String> defaults,
     boolean isStandby,
     @Nullable String missingRoleDeclaration,
+    boolean trustsPolicyRoles,
     @Nullable String problem) {
+  /** The version of the schema {@code pulse} that this release installs, and needs to cache. */
+  public static final int SCHEMA_VERSION = 7;
+
+  static final String MEMBERSHIP_HASH_SQL =
+      "(SELECT coalesce(pg_catalog.sum((pg_catalog.hashoidextended(roleid, member::bigint) >> 32)::int), 0) FROM pg_catalog.pg_auth_members)";
   public static final String INSTALLATION_HINT =
       "the schema pulse is missing or outdated; run \"pulse postgres install\"";
 
@@ -69,6 +78,9 @@ public record Session(
     List<Session> sessions = new ArrayList<>();
     queries.execute(
         "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
+            + MEMBERSHIP_HASH_SQL
+            + " AS membership_hash, pulse.get_version(), "
+            + "lower(current_setting('pulse.trust_policy_role_changes', true)) IN ('on', 'true', 'yes', '1') AS trusts_policy_roles, "
             + "pulse.find_missing_role_declaration() FROM pulse.get_lease(), pulse.get_defaults(), pulse.get_session("
             + queries.isAutoCommit()
             + ")",
@@ -106,12 +118,14 @@ public record Session(
         new StoreLease.State(row.getLong("lease_holder"), row.getLong("lease_remaining_ms")),
         row.getLong("fingerprint"),
         row.getLong("session_hash"),
+        row.getLong("membership_hash"),
         row.getString("session_user"),
         row.getString("list_settings"),
         List.of((String[]) row.getArray("changed_settings").getArray()),
         List.of((String[]) row.getArray("defaults").getArray()),
         row.getBoolean("pg_is_in_recovery"),
         row.getString("find_missing_role_declaration"),
-        row.getString("problem"));
+        row.getBoolean("trusts_policy_roles"),
+        row.getInt("get_version") < SCHEMA_VERSION ? INSTALLATION_HINT : row.getString("problem"));
   }
 }

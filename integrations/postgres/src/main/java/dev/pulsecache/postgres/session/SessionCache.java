@@ -22,6 +22,12 @@ public final class SessionCache {
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
   private final Map<String, List<String>> defaultsByLoginRole = new ConcurrentHashMap<>();
 
+  /** A result of such a session would outlast the pool's last connection with that role. */
+  private final Set<String> formerLoginRoles = ConcurrentHashMap.newKeySet();
+
+  @GuardedBy("this")
+  private @Nullable String polledLoginRole;
+
   @GuardedBy("this")
   private long defaultsChangeCount;
 
@@ -55,7 +61,18 @@ public final class SessionCache {
    */
   public void checkSession(Session session) throws UncacheableException {
     if (session.problem() != null) {
-      throw new UncacheableException(UnsavedReason.UNTRACKED_SESSION, session.problem());
+      throw new UncacheableException(
+          session.problem().equals(Session.INSTALLATION_HINT)
+              ? UnsavedReason.DATABASE_DETACHED
+              : UnsavedReason.UNTRACKED_SESSION,
+          session.problem());
+    }
+    if (hasFormerLoginRole(session)) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_SESSION,
+          "the pool no longer connects as role "
+              + session.loginRole()
+              + "; replace its older connections");
     }
     for (String name : session.changedSettings()) {
       if (!poolSettings.contains(name)) {
@@ -87,8 +104,17 @@ public final class SessionCache {
   public synchronized boolean updatePolledSettings(Session session) {
     String previous = polledSettings;
     polledSettings = session.settings();
-    return !poolSettings.containsAll(session.changedSettings())
-        || (previous != null && !previous.equals(polledSettings));
+    boolean isChanged = previous != null && !previous.equals(polledSettings);
+    if (isChanged && polledLoginRole != null && !polledLoginRole.equals(session.loginRole())) {
+      formerLoginRoles.add(polledLoginRole);
+    }
+    polledLoginRole = session.loginRole();
+    formerLoginRoles.remove(polledLoginRole);
+    return isChanged || !poolSettings.containsAll(session.changedSettings());
+  }
+
+  public boolean hasFormerLoginRole(Session session) {
+    return formerLoginRoles.contains(session.loginRole());
   }
 
   public synchronized long getDefaultsChangeCount() {

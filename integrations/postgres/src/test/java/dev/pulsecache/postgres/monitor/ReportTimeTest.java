@@ -70,15 +70,17 @@ final class ReportTimeTest {
             new StoreLease.State(1, polls.size()),
             0,
             0,
+            0,
             "app",
             "",
             List.of(),
             List.of(),
             /* isStandby= */ false,
             null,
+            false,
             null);
     polls.add(new RecordedPoll(store.getMonotonicNs(), database));
-    instance.observeDatabase(database);
+    instance.observeSession(session);
     instance.recordPoll("jdbc:postgresql:shop", session, polls.getLast().startNs);
     return database;
   }

@@ -1,0 +1,78 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.postgres.generation.Generation;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A role without a privilege on a tracked table cannot stop commits or hits. */
+final class PrivilegeTest extends TrackerTestBase {
+  private static final String UPDATE = "UPDATE prices SET cents = 5";
+
+  @AutoClose private Connection viewer;
+
+  @BeforeEach
+  void connectViewer() throws SQLException {
+    commitSql(
+        """
+        DROP ROLE IF EXISTS viewer, staff; CREATE ROLE staff; CREATE ROLE viewer LOGIN NOINHERIT IN ROLE staff;
+        CREATE VIEW offers AS TABLE prices; CREATE VIEW best_offers AS TABLE offers;
+        GRANT USAGE ON SCHEMA public TO PUBLIC;
+        CREATE VIEW unrelated AS SELECT 1; GRANT SELECT ON unrelated TO PUBLIC
+        """);
+    viewer = DriverManager.getConnection(server.getUrl().replace("user=postgres", "user=viewer"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "advance_generation(pulse.get_generation(), pulse.get_generation() + 1)",
+        "renew_lease(-1, pulse.get_generation(), pulse.get_generation() + 1)",
+        "bind_cluster((SELECT cluster_id FROM pulse.binding), 86400000)"
+      })
+  void refusesRoleWithoutPrivileges(String call) {
+    cacheQuery(createPriceQuery(1));
+
+    assertThatThrownBy(() -> executeSql(viewer, "SELECT pulse." + call))
+        .hasMessageContainingAll("role viewer has no privilege", "GRANT UPDATE ON SEQUENCE");
+
+    assertFresh(createPriceQuery(1), "100", UPDATE, "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (id) ON prices TO viewer",
+        "DELETE ON prices TO viewer",
+        "SELECT ON best_offers TO viewer",
+        "SELECT ON prices TO staff",
+        "UPDATE ON SEQUENCE pulse.generation TO viewer"
+      })
+  void acceptsRoleOfService(String privilege) throws SQLException {
+    commitSql("GRANT " + privilege);
+
+    assertThat(executeSql(viewer, "SELECT pulse.advance_generation(0, 0) > 0")).isEqualTo("t");
+  }
+
+  @Test
+  void advisoryLocksStopNeitherCommitsNorTheLease() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(
+        viewer,
+        "SELECT pg_advisory_lock(source_id), pg_advisory_lock(hashtextextended('pulse.generation', 0)) FROM pulse.installation");
+    long number = Generation.fetch(connection).number();
+
+    assertFresh(createPriceQuery(1), "100", "SET LOCAL lock_timeout = '5s';" + UPDATE, "5");
+    waitUntil(() -> Generation.fetch(connection).number() > number);
+  }
+}
