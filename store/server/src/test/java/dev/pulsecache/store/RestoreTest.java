@@ -91,6 +91,34 @@ final class RestoreTest extends StoreScenario {
   }
 
   @Test
+  void restoreThatIsInterruptedAfterShardZeroServesNeedsNoRepetition() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    Path backup = writeBackup("backup");
+    putRows(KEYS, 8);
+    var markerRemoved = new CompletableFuture<Boolean>();
+    runOnLeader(
+        0,
+        term ->
+            term.setRowListener(
+                row -> {
+                  if (ShardLayout.isRestoreKey(row.key()) && row.value() == null) {
+                    cluster.getNetwork().isolateProcess(WRITER);
+                    markerRemoved.complete(true);
+                  }
+                }));
+    Thread.startVirtualThread(
+        () -> {
+          var _ = catchThrowable(() -> restoreBackup(WRITER, backup, Map.of()));
+        });
+    markerRemoved.join();
+    cluster.stopProcess(WRITER);
+
+    waitUntil(() -> catchThrowable(() -> getRows(READER, KEYS)) == null);
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
   void interruptedRestoreServesNothingUntilItIsRepeated() throws Exception {
     startCluster(2);
     putRows(KEYS, 7);

@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * Makes a running store hold exactly the rows of a backup. Each shard first logs a marker, which
  * revokes its grants and refuses the application. The markers are removed only when every shard has
  * its rows, so no client sees a mixture.
+ *
+ * <p>Shard 0 is the first to get its marker and the first to lose it, which commits the restore.
+ * The other leaders then {@linkplain #removeLeftoverMarker remove their own}, because a repeated
+ * restore would erase the writes that shard 0 has accepted since.
  */
 public final class Restore {
   /**
@@ -155,14 +159,39 @@ public final class Restore {
         restore.mergeRows(false); // So that no shard holds more than it does before or afterwards.
       }
       restore.mergeRows(true);
-      for (ShardClient shard : restore.shards) {
-        restore.removeMarker(shard);
-      }
+      restore.removeMarker(shards.getFirst());
     } catch (IOException | ServiceException | IllegalStateException e) {
       throw new IOException(
-          "The restore is incomplete; run it again with --replace. " + e.getMessage(), e);
+          "The restore is incomplete; if shard 0 does not serve, run it again with --replace. "
+              + e.getMessage(),
+          e);
+    }
+    try {
+      restore.shards.stream()
+          .skip(1)
+          .forEach(shard -> removeMarkerIfPresent(shard, restore.marker));
+    } catch (ServiceException e) {
+      throw new IOException(
+          "All rows are restored, so do not repeat the command. Each shard serves them once it reaches shard 0. "
+              + e.getMessage(),
+          e);
     }
     return new Result(restore.backup.manifest, restoredRowCount, exportedRowCount, exportFile);
+  }
+
+  /** Removes the marker of the shard {@code shardIndex} if shard 0 has none. Blocks. */
+  public static void removeLeftoverMarker(List<ShardClient> shards, int shardIndex) {
+    // In this order, because a restore that starts now marks shard 0 first.
+    ShardLayout layout = ShardLayout.fetchLayout(shards.get(shardIndex));
+    if (layout.getRestoreRow().value() != null
+        && layout.fetchPeerLayout(shards.getFirst()).getRestoreRow().value() == null) {
+      removeMarkerIfPresent(shards.get(shardIndex), layout.getRestoreRow());
+    }
+  }
+
+  private static void removeMarkerIfPresent(ShardClient shard, KeyValue marker) {
+    var removal = new WriteOperation.Put(ShardLayout.createRestoreRow(null));
+    var _ = shard.commitAsync(List.of(new WriteOperation.Expect(marker), removal)).join();
   }
 
   private static boolean isIdle(ShardLayout layout) {
