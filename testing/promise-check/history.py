@@ -26,7 +26,8 @@ def may_have_applied(write):
 
 def is_failure(operation):
     expected_status = {"reject_batch": 409, "throw_after_batch": 504}.get(operation.endpoint, 200)
-    is_conflict = operation.status == 503 and "failed expectation" in operation.detail
+    # The application itself answers so, which tests that a 503 has no effect.
+    is_conflict = (operation.endpoint, operation.status) == ("expect_batch", 503) and "failed expectation" in operation.detail
     return operation.status != expected_status and not is_conflict
 
 

@@ -20,6 +20,7 @@ from shards import ManyShardCluster
 from zones import ZoneCluster
 
 WARM_UP_S = 12
+SHORT_PAUSE_S = 0.9  # Just below the default lease.
 RETENTION_S = 30  # How long a silent link stays open.
 SERVICES = ("gateway", "left", "right", "counters")
 
@@ -37,6 +38,9 @@ def list_steps(cluster):
         ("drain gateway-1", False, partial(cluster.drain_process, id="gateway-1")),
         ("drain leader", False, partial(cluster.drain_process, **leader)),
         ("crash follower", False, partial(cluster.crash_process, shard=1, leader=False)),
+        ("short pause counters-0", True, partial(cluster.pause_process, SHORT_PAUSE_S, id="counters-0")),
+        ("short pause gateway-1", True, partial(cluster.pause_process, SHORT_PAUSE_S, id="gateway-1")),
+        ("short pause leader", True, partial(cluster.pause_process, SHORT_PAUSE_S, **leader)),
         ("pause left-0", True, partial(cluster.pause_process, id="left-0")),
         ("pause gateway-0", True, partial(cluster.pause_process, id="gateway-0")),
         ("pause counters-1", True, partial(cluster.pause_process, id="counters-1")),
@@ -105,10 +109,8 @@ def create_schedule(cluster, options):
 
 def create_cluster(directory, options):
     compile_sources(directory, find_library_classpath(), *TOOL_DIRECTORY.glob("*Application.java"))
-    application = {"class": "CounterApplication", "classpath": ["classes"]}
-    if not options.upgrade_from:  # The previous release rejects the field, and has no criticality.
-        application["class"] = "RankedApplication"
-        application["trusted_calls"] = ["CounterApplication.delayInitialValue"]
+    application = {"class": "RankedApplication", "classpath": ["classes"],
+                   "trusted_calls": ["CounterApplication.delayInitialValue"]}
     cluster_type = ZoneCluster if options.zones else ManyShardCluster if options.many_shards else Cluster
     cluster = cluster_type(directory, {
         "application": application,
@@ -162,7 +164,7 @@ def main():
         if options.mode != "strict":
             cluster.enable_unsafe_mode(options.mode)
         gateways = cluster.list_processes(service="gateway")
-        streams = STREAMS + [LARGE_CACHE_STREAM] * options.large_caches + [RANKED_STREAM] * (not options.upgrade_from)
+        streams = STREAMS + [LARGE_CACHE_STREAM] * options.large_caches + [RANKED_STREAM]
         streams = scale_streams(streams, options.load_factor)
         operations, phases, step_errors = record_history(cluster, gateways, streams, 2 * len(gateways),
                                                          create_schedule(cluster, options))

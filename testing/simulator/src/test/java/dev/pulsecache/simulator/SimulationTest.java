@@ -19,7 +19,7 @@ class SimulationTest {
   void seedsKeepEveryInvariantAndReachEveryPath() {
     SeedRange faults = SeedRange.runSeeds(Scenario.FAULTS, 0, FAULT_SEED_COUNT, 2);
     SeedRange outages = SeedRange.runSeeds(Scenario.OUTAGES, 0, OUTAGE_SEED_COUNT, 2);
-    SeedRange exits = SeedRange.runSeeds(Scenario.DEFAULT_LEASE_FAULTS, 0, 600, 2);
+    SeedRange exits = SeedRange.runSeeds(Scenario.DEFAULT_LEASE_FAULTS, 0, FAULT_SEED_COUNT, 2);
 
     assertThat(exits.failuresBySeed).as("--scenario default_lease_faults").isEmpty();
     assertThat(faults.failuresBySeed).as("--scenario faults").isEmpty();
@@ -32,7 +32,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LONG_LEASE_FAULTS, 1500", "LONG_LEASE_OUTAGES, 400", "DEFAULT_LEASE_OUTAGES, 200"})
+  @CsvSource({"LONG_LEASE_FAULTS, 1500", "LONG_LEASE_OUTAGES, 400", "DEFAULT_LEASE_OUTAGES, 400"})
   void seedsKeepEveryInvariantWithOtherLeases(Scenario scenario, int seedCount) {
     Map<Long, String> failuresBySeed = SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed;
     if (scenario == Scenario.LONG_LEASE_OUTAGES) {
@@ -57,9 +57,13 @@ class SimulationTest {
     "FAULTS, 759834",
     "FAULTS, 901638",
     "OUTAGES, 214",
+    "OUTAGES, 1308",
+    "OUTAGES, 1311",
+    "OUTAGES, 1397",
     "OUTAGES, 1596",
     "OUTAGES, 2016",
     "OUTAGES, 2655",
+    "OUTAGES, 3397",
     "OUTAGES, 28938",
     "OUTAGES, 51679",
     "OUTAGES, 417856",

@@ -1,4 +1,5 @@
 package dev.pulsecache.protocol.manager;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +37,14 @@ class PausedClockTest {
   void servesNoEntryAfterAPauseThatItsClockCounts() {
     guestClock.nowNs += 5_000_000_000L;
 
+    assertThat(guest.findEntry(PRICE)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A pause that the guest's clock does not count extends its leases",
+      withExceptions = AssertionError.class)
+  void servesNoEntryAfterAPauseThatItsClockOmits() {
     assertThat(guest.findEntry(PRICE)).isNull();
   }
 
