@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param application null if the cluster has only a store and services that embed the runtime
  * @param services by name, in file order
  * @param auditSampleRate the share of hits that are executed again, uncached, and compared
+ * @param trustedResultLifetime the longest life of a result whose code cannot be checked
  * @param earlyCutoffEnabled whether results that a store write does not change survive it (R14)
  * @param memory the budgets of each process
  * @param routingSubsetSize the most instances of one callee to which one caller opens links
@@ -36,6 +37,7 @@ public record ClusterConfig(
     Zones zones,
     CacheModes cacheModes,
     double auditSampleRate,
+    Duration trustedResultLifetime,
     boolean earlyCutoffEnabled,
     LeaseSettings lease,
     MemoryLimits memory,
@@ -46,6 +48,14 @@ public record ClusterConfig(
   private static final int MAX_SUGGESTED_ID_COUNT = 20;
 
   public ClusterConfig withCacheModes(CacheModes modes) {
+    return copyWith(modes, lease);
+  }
+
+  public ClusterConfig withLease(LeaseSettings newLease) {
+    return copyWith(cacheModes, newLease);
+  }
+
+  private ClusterConfig copyWith(CacheModes modes, LeaseSettings newLease) {
     return new ClusterConfig(
         name,
         stateDirectoryId,
@@ -55,8 +65,9 @@ public record ClusterConfig(
         zones,
         modes,
         auditSampleRate,
+        trustedResultLifetime,
         earlyCutoffEnabled,
-        lease,
+        newLease,
         memory,
         routingSubsetSize,
         requestTimeout,

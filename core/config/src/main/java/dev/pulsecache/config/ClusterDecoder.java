@@ -35,6 +35,7 @@ final class ClusterDecoder {
         zones.finishZones(),
         decodeCacheModes(root),
         root.get("audit_sample_rate").orDefault(0.001).asDouble(0, 1),
+        root.get("trusted_result_lifetime").orDefault("5m").asDuration(),
         root.get("early_cutoff").orDefault(true).asBoolean(),
         decodeLease(root.get("lease")),
         MemoryPlan.resolveBudgets(

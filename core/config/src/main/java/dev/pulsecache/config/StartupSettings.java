@@ -36,6 +36,7 @@ final class StartupSettings {
     }
     values.put("store.sync_record_directory", config.store().syncRecordDirectory());
     values.put("store.allow_creation", config.store().creation());
+    values.put("trusted_result_lifetime", config.trustedResultLifetime());
     values.put("early_cutoff", config.earlyCutoffEnabled());
     values.put("memory", config.memory());
     values.put("request_timeout", config.requestTimeout());

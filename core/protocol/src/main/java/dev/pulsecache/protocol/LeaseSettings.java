@@ -46,6 +46,19 @@ public record LeaseSettings(
     return Math.max(leaseDurationNs, VERSION_1_DEFAULT.leaseDurationNs);
   }
 
+  /** Returns settings whose leases every successor awaits, whatever its own settings are. */
+  public LeaseSettings limitToPredecessorLease() {
+    LeaseSettings limit = VERSION_1_DEFAULT;
+    return leaseDurationNs <= limit.leaseDurationNs
+        ? this
+        : new LeaseSettings(
+            limit.leaseDurationNs,
+            limit.leaseIntervalNs,
+            limit.linkTimeoutNs,
+            limit.clockIntervalNs,
+            maxClockDrift);
+  }
+
   /**
    * Returns the duration that a {@code LEASE} announces to a holder of cluster version 1. With its
    * defaults, that holder counts a link as late unless three quarters of this value remain, which

@@ -8,6 +8,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.client.ReservedTables;
@@ -65,7 +66,7 @@ final class ApplicationVersion implements AutoCloseable {
   private final AtomicReference<@Nullable String> currentVersion = new AtomicReference<>();
 
   /** Completes when no caller serves a result of an earlier process with this instance's id. */
-  private final CompletableFuture<Boolean> predecessorLeaseExpiry;
+  private final CompletableFuture<Boolean> predecessorLeaseExpiry = new CompletableFuture<>();
 
   /** Runs the store operations, in order. */
   private final ScheduledExecutorService executor =
@@ -76,14 +77,17 @@ final class ApplicationVersion implements AutoCloseable {
   private @Nullable String storedVersion;
 
   /** {@code declarationListener} runs at each declaration, before the results are dropped. */
-  ApplicationVersion(ServiceNode node, InstanceConfig instance, Runnable declarationListener) {
+  ApplicationVersion(
+      ServiceNode node,
+      InstanceConfig instance,
+      LeaseSettings lease,
+      Clock clock,
+      Runnable declarationListener) {
     this.node = node;
     this.key = DECLARATIONS.getKey(instance.service(), instance.id());
     this.declarationListener = declarationListener;
-    LeaseSettings lease = node.getConfig().lease();
     long leaseNs = (long) ((double) lease.getPredecessorLeaseNs() * (1 + lease.maxClockDrift()));
-    this.predecessorLeaseExpiry =
-        new CompletableFuture<Boolean>().completeOnTimeout(true, leaseNs, TimeUnit.NANOSECONDS);
+    awaitPredecessorLease(clock, clock.getMonotonicNs() + leaseNs);
     if (hasStore()) {
       executor.execute(this::loadVersion);
     }
@@ -127,6 +131,17 @@ final class ApplicationVersion implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+  }
+
+  /** A time daemon can speed the timer up, but not {@code clock}, which measures leases. */
+  private void awaitPredecessorLease(Clock clock, long endNs) {
+    long remainingNs = endNs - clock.getMonotonicNs();
+    if (remainingNs <= 0) {
+      predecessorLeaseExpiry.complete(true);
+    } else {
+      CompletableFuture.delayedExecutor(remainingNs, TimeUnit.NANOSECONDS)
+          .execute(() -> awaitPredecessorLease(clock, endNs));
+    }
   }
 
   private boolean hasStore() {

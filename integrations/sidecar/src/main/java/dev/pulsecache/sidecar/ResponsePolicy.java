@@ -26,10 +26,13 @@ final class ResponsePolicy {
   private static final Logger logger = LoggerFactory.getLogger(ResponsePolicy.class);
 
   private final ApplicationVersion version;
+  private final Duration maxLifetime;
   private final Set<String> loggedReasons = ConcurrentHashMap.newKeySet();
 
-  ResponsePolicy(ApplicationVersion version) {
+  /** {@code maxLifetime} bounds the staleness from an input that the sidecar cannot see. */
+  ResponsePolicy(ApplicationVersion version, Duration maxLifetime) {
     this.version = version;
+    this.maxLifetime = maxLifetime;
   }
 
   /** Marks the result of {@code context} as unsaved or expiring. Call it within the run. */
@@ -50,6 +53,7 @@ final class ResponsePolicy {
       context.markUnsaved(UnsavedReason.UNMARKED_RESPONSE, mismatch.detail);
       logFirstMiss(request, "unmarked_response (" + mismatch.detail + ")");
     } else {
+      context.expireAt(requestTime.plus(maxLifetime));
       // The key includes the request's directives, so they can limit the stored response.
       Duration maxAge = directives.findDuration("max-age");
       if (maxAge != null) {

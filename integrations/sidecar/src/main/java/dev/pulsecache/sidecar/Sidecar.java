@@ -44,6 +44,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   private final InstanceConfig instance;
   private final ServiceConfig service;
   private final SidecarConfig settings;
+  private final Duration resultLifetime;
   private final ServiceNode node;
   private final RequestContexts contexts = new RequestContexts();
   private final StreamBudget streamBudget = new StreamBudget();
@@ -60,7 +61,10 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     this.instance = instance;
     this.service = requireNonNull(config.services().get(instance.service()));
     this.settings = requireNonNull(service.sidecar());
-    this.node = ServiceNode.startClient(loop, config, instance, options);
+    this.resultLifetime = config.trustedResultLifetime();
+    // No record tells the next process which lease this one had.
+    ClusterConfig nodeConfig = config.withLease(config.lease().limitToPredecessorLease());
+    this.node = ServiceNode.startClient(loop, nodeConfig, instance, options);
     closeActions.push(node::close);
     try {
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
@@ -79,7 +83,11 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
       // A connection may belong to an old worker, which would keep answering without a save.
       version =
           new ApplicationVersion(
-              node, instance, () -> loop.runUnlessStopped(client::retireConnections));
+              node,
+              instance,
+              config.lease(),
+              options.clock(),
+              () -> loop.runUnlessStopped(client::retireConnections));
       closeActions.push(version::close);
       startOutboundProxy(sockets);
       if (settings.grpcProxyPort() != 0) {
@@ -209,7 +217,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             new ConstantTargets(node, options.clock(), service.name()),
             new ApplicationHandler(loop, client, contexts),
             monitor,
-            new ResponsePolicy(version),
+            new ResponsePolicy(version, resultLifetime),
             service.name(),
             settings);
     HttpService endpoints = HttpService.of(service.name());
@@ -235,7 +243,13 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
       throws IOException {
     var proxy =
         new GrpcInboundProxy(
-            loop, options.clock(), node, grpc, client, contexts, new ResponsePolicy(version));
+            loop,
+            options.clock(),
+            node,
+            grpc,
+            client,
+            contexts,
+            new ResponsePolicy(version, resultLifetime));
     proxy.addEndpoints(
         service.name(),
         new PathPatterns(settings.constantPaths()),

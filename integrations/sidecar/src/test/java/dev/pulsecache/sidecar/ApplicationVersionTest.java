@@ -27,6 +27,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code PUT /version/V} and {@code Pulse-Cacheable: V}. */
 class ApplicationVersionTest extends SidecarTestBase {
@@ -215,22 +216,58 @@ class ApplicationVersionTest extends SidecarTestBase {
     assertThat(response.getBody()).containsExactly('\r', '\n', 7);
   }
 
+  @Test
+  void grantsNoLongerLeaseThanASuccessorAwaits() throws Exception {
+    var settings = Map.of("lease", Map.of("duration", "16s"));
+    try (var sidecar =
+        new TestSidecar(store, Map.of(), settings, 0, List.of(TestSidecar.createInstance(0)))) {
+      assertThat(sidecar.sidecar.getNode().getConfig().lease().leaseDurationNs())
+          .isEqualTo(LeaseSettings.DEFAULT.getPredecessorLeaseNs());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The sidecar cannot see an input that bypasses its proxy",
+      withExceptions = AssertionError.class)
+  void noticesAChangedFile(@TempDir Path directory) throws Exception {
+    cacheAndChangeFile(shop, directory);
+
+    assertThat(shop.sendInbound("GET /cached/page").body()).isEqualTo("new");
+  }
+
+  @Test
+  void lifetimeEndsTheOutputOfAnUndeclaredInput(@TempDir Path directory) throws Exception {
+    var settings = Map.of("trusted_result_lifetime", "3s");
+    try (var sidecar =
+        new TestSidecar(store, Map.of(), settings, 0, List.of(TestSidecar.createInstance(0)))) {
+      cacheAndChangeFile(sidecar, directory);
+
+      Thread.sleep(3000);
+
+      assertThat(sidecar.sendInbound("GET /cached/page").body()).isEqualTo("new");
+    }
+  }
+
   /** The sidecar cannot observe a file. The next declaration bounds the stale output. */
   @Test
   void declarationEndsTheOutputOfAnUndeclaredInput(@TempDir Path directory) throws Exception {
-    Path file = Files.writeString(directory.resolve("template"), "old");
-    shop.addRoute(
-        "/",
-        exchange -> {
-          shop.sendOutbound("GET /store/price?key=[1]", "", getToken(exchange));
-          sendResponse(exchange, 200, Files.readString(file));
-        });
-    assertThat(shop.fetchUntilHit("/cached/page")).isEqualTo("old");
-    Files.writeString(file, "new");
-
+    cacheAndChangeFile(shop, directory);
     declareVersion(shop, "1");
 
     assertThat(shop.sendInbound("GET /cached/page").body()).isEqualTo("new");
+  }
+
+  private static void cacheAndChangeFile(TestSidecar sidecar, Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("template"), "old");
+    sidecar.addRoute(
+        "/",
+        exchange -> {
+          sidecar.sendOutbound("GET /store/price?key=[1]", "", getToken(exchange));
+          sendResponse(exchange, 200, Files.readString(file));
+        });
+    assertThat(sidecar.fetchUntilHit("/cached/page")).isEqualTo("old");
+    Files.writeString(file, "new");
   }
 
   private void addVersionRoute(TestSidecar sidecar) {

@@ -82,7 +82,6 @@ final class TestSidecar implements AutoCloseable {
     processes.addAll(instances);
     Map<String, Object> cluster = new HashMap<>(clusterSettings);
     cluster.put("request_timeout", "60s");
-    cluster.putIfAbsent("lease", Map.of("duration", "4s")); // As in StoreCluster.
     cluster.putIfAbsent("security", Map.of("allow_plaintext", true));
     // No instance listens at the address of the service "discovered".
     var dns =

@@ -1,5 +1,4 @@
 package dev.pulsecache.protocol.manager;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ManualClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A holder that is paused, as in a virtual machine, while a write completes. */
 class PausedClockTest {

@@ -130,6 +130,7 @@ record WarmUpCluster(VolatileLog log, ServiceNode client) {
         defaults.zones(),
         defaults.cacheModes(),
         0,
+        defaults.trustedResultLifetime(),
         defaults.earlyCutoffEnabled(),
         defaults.lease(),
         defaults.memory(),
