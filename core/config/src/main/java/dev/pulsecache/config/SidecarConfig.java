@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheablePosts path patterns for which POST is a read, whose key includes the body
  * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
+ * @param trustedProxies the clients of an entry sidecar whose forwarding headers are kept
  * @param allowedOrigins other origins whose pages may write through an entry sidecar
  * @param criticalitiesByPath by path pattern, in the order of the file; the first match applies
  * @param allowMissingContext whether an outbound request without {@code Pulse-Context} is forwarded
@@ -35,6 +36,7 @@ public record SidecarConfig(
     List<String> cacheablePosts,
     List<String> constantPaths,
     List<String> ignoredHeaders,
+    List<AddressRange> trustedProxies,
     List<String> allowedOrigins,
     Map<String, Criticality> criticalitiesByPath,
     boolean allowMissingContext,
@@ -59,6 +61,8 @@ public record SidecarConfig(
         node.get("constant").asList(SidecarConfig::decodePathPattern),
         node.get("ignored_headers")
             .asList(name -> decodeMatching(name, "[\\w-]+", "a header name")),
+        node.get("trusted_proxies")
+            .asList(range -> range.asScalar(AddressRange::parse, AddressRange.parse("::"))),
         node.get("allowed_origins")
             .asList(
                 origin ->

@@ -37,7 +37,10 @@ import org.jspecify.annotations.Nullable;
  * first. All callbacks of an outcome are one task of the call's executor.
  */
 final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
+  private static final Metadata.Key<String> USER_AGENT = WireFormat.createTextKey("user-agent");
+
   private final CallRouter router;
+  private final ChannelSettings settings;
   private final List<String> ignoredNames;
   private final MethodDescriptor<Q, R> method;
   private final CallOptions options;
@@ -71,14 +74,16 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
 
   CachedClientCall(
       CallRouter router,
+      ChannelSettings settings,
       List<String> ignoredNames,
       MethodDescriptor<Q, R> method,
       CallOptions options) {
     this.router = router;
+    this.settings = settings;
     this.ignoredNames = ignoredNames;
     this.method = method;
     this.options = options;
-    this.executor = requireNonNullElse(options.getExecutor(), Thread::startVirtualThread);
+    this.executor = requireNonNullElse(options.getExecutor(), settings.executor());
   }
 
   @Override
@@ -164,10 +169,13 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
         > requireNonNullElse(options.getMaxOutboundMessageSize(), Integer.MAX_VALUE)) {
       throw new IllegalArgumentException("the message is above maxOutboundMessageSize");
     }
-    String authority = requireNonNullElse(options.getAuthority(), router.linkAuthority);
+    String authority = requireNonNullElse(options.getAuthority(), router.authority());
+    Metadata sentHeaders = requireNonNull(headers);
+    sentHeaders.discardAll(USER_AGENT); // As a transport does.
+    sentHeaders.put(USER_AGENT, settings.userAgent());
     return WireFormat.encodeRequest(
         method.getFullMethodName(),
-        new UnaryRequest(authority, requireNonNull(headers), message),
+        new UnaryRequest(authority, sentHeaders, message),
         ignoredNames);
   }
 
@@ -185,6 +193,8 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
       readCanceller = () -> caller.cancelRead(future);
       if (hasOutcome) {
         readCanceller.run();
+      } else {
+        router.pendingCalls.addCall(this);
       }
     }
     // A blocking stub's executor would resume the handler on a worker thread instead of the loop.
@@ -203,9 +213,11 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
     UnaryResponse response;
     try {
       int maxMessageBytes =
-          requireNonNullElse(options.getMaxInboundMessageSize(), router.limits.maxMessageBytes());
+          requireNonNullElse(
+              options.getMaxInboundMessageSize(), settings.limits().maxMessageBytes());
       response =
-          WireFormat.decodeResponse(future.join(), router.limits.withMessageBytes(maxMessageBytes));
+          WireFormat.decodeResponse(
+              future.join(), settings.limits().withMessageBytes(maxMessageBytes));
     } catch (ServiceException | IllegalArgumentException | IllegalStateException e) {
       handleFailure(e);
       return;
@@ -225,7 +237,7 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
     }
   }
 
-  private void failCall(Status status) {
+  void failCall(Status status) {
     if (!claimOutcome()) {
       return;
     }
@@ -293,6 +305,9 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
         return false;
       }
       hasOutcome = true;
+      if (readCanceller != null) {
+        router.pendingCalls.removeCall(this);
+      }
     }
     context.removeListener(cancellation);
     return true;

@@ -62,7 +62,9 @@ final class CachedMethod {
 
   HttpMessage handleRead(IntegrationContext context, HttpMessage request) {
     try {
-      var call = new LocalServerCall(definition, WireFormat.decodeRequest(request, limits));
+      var call =
+          new LocalServerCall(
+              definition, WireFormat.decodeRequest(request, limits), /* transportCall= */ null);
       HttpMessage response = WireFormat.encodeResponse(runMethod(context, call));
       UnsavedReason reason = GrpcMessages.findUnsavedReason(GrpcMessages.readFields(response));
       if (reason != null) {
@@ -92,6 +94,11 @@ final class CachedMethod {
       }
     } finally {
       run.finish();
+    }
+    if (call.needsTransport()) {
+      String message = "It reads the attributes of its transport, so it is served as plain gRPC.";
+      markUntracked(context, message);
+      throw new IllegalArgumentException(message);
     }
     Violation violation = checks.getViolation();
     if (violation != null) {

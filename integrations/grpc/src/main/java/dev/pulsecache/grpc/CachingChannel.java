@@ -43,6 +43,7 @@ final class CachingChannel extends ManagedChannel {
   @Override
   public ManagedChannel shutdownNow() {
     router.plainChannel.shutdownNow();
+    router.pendingCalls.failCalls();
     return this;
   }
 
@@ -53,12 +54,14 @@ final class CachingChannel extends ManagedChannel {
 
   @Override
   public boolean isTerminated() {
-    return router.plainChannel.isTerminated();
+    return router.plainChannel.isTerminated() && router.pendingCalls.isEmpty();
   }
 
   @Override
   public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
-    return router.plainChannel.awaitTermination(timeout, unit);
+    long startNs = System.nanoTime();
+    return router.plainChannel.awaitTermination(timeout, unit)
+        && router.pendingCalls.awaitEmpty(unit.toNanos(timeout) - (System.nanoTime() - startNs));
   }
 
   @Override

@@ -8,25 +8,65 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the cache behind the channel's interceptors, so that the key has the metadata they add. */
 final class CachingChannelBuilder extends ForwardingChannelBuilder2<CachingChannelBuilder> {
+  /**
+   * The forwarded options that this class applies, or that concern only connections or encodings.
+   */
+  private static final Set<String> SUPPORTED_OPTIONS =
+      Set.of(
+          "addMetricSink",
+          "compressorRegistry",
+          "decompressorRegistry",
+          "defaultLoadBalancingPolicy",
+          "defaultServiceConfig",
+          "directExecutor",
+          "disableRetry",
+          "disableServiceConfigLookUp",
+          "enableRetry",
+          "executor",
+          "idleTimeout",
+          "keepAliveTime",
+          "keepAliveTimeout",
+          "keepAliveWithoutCalls",
+          "maxHedgedAttempts",
+          "maxInboundMessageSize",
+          "maxInboundMetadataSize",
+          "maxRetryAttempts",
+          "maxTraceEvents",
+          "nameResolverFactory",
+          "offloadExecutor",
+          "overrideAuthority",
+          "perRpcBufferLimit",
+          "proxyDetector",
+          "retryBufferSize",
+          "setNameResolverArg",
+          "toString",
+          "userAgent");
+
+  private final BuilderOptions options = new BuilderOptions(SUPPORTED_OPTIONS);
   private final PulseGrpc pulse;
   private final String service;
   private final ManagedChannelBuilder<?> delegate;
   private final List<ClientInterceptor> interceptors = new ArrayList<>();
-  private String authority;
+  private @Nullable String userAgent;
+  private @Nullable Executor executor;
   private SizeLimits limits = SizeLimits.DEFAULT;
 
   CachingChannelBuilder(PulseGrpc pulse, String service, ManagedChannelBuilder<?> delegate) {
     this.pulse = pulse;
     this.service = service;
-    this.authority = service;
     this.delegate = delegate;
   }
 
   @Override
   protected ManagedChannelBuilder<?> delegate() {
+    options.recordForwardedOption();
     return delegate;
   }
 
@@ -43,9 +83,21 @@ final class CachingChannelBuilder extends ForwardingChannelBuilder2<CachingChann
   }
 
   @Override
-  public CachingChannelBuilder overrideAuthority(String newAuthority) {
-    authority = newAuthority;
-    return super.overrideAuthority(newAuthority);
+  public CachingChannelBuilder userAgent(String newUserAgent) {
+    userAgent = newUserAgent;
+    return super.userAgent(newUserAgent);
+  }
+
+  @Override
+  public CachingChannelBuilder executor(Executor newExecutor) {
+    executor = newExecutor;
+    return super.executor(newExecutor);
+  }
+
+  @Override
+  public CachingChannelBuilder defaultServiceConfig(@Nullable Map<String, ?> serviceConfig) {
+    options.recordServiceConfig(serviceConfig);
+    return super.defaultServiceConfig(serviceConfig);
   }
 
   @Override
@@ -62,7 +114,11 @@ final class CachingChannelBuilder extends ForwardingChannelBuilder2<CachingChann
 
   @Override
   public ManagedChannel build() {
-    var router = new CallRouter(pulse, service, authority, delegate.build(), limits);
+    ChannelSettings settings =
+        options.checkSupported("The channel to " + service)
+            ? ChannelSettings.create(limits, userAgent, executor)
+            : null;
+    var router = new CallRouter(pulse, service, delegate.build(), settings);
     return new CachingChannel(ClientInterceptors.intercept(router, interceptors), router);
   }
 }

@@ -3,6 +3,7 @@ package dev.pulsecache.grpc;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerBuilder;
+import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -11,6 +12,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,28 @@ import java.util.Set;
 
 /** Records the services, interceptors and limits that a {@link ServiceCache} needs. */
 final class CachingServerBuilder extends ForwardingServerBuilder<CachingServerBuilder> {
+  /** The forwarded options that concern only connections, threads, encodings or other methods. */
+  private static final Set<String> SUPPORTED_OPTIONS =
+      Set.of(
+          "addMetricSink",
+          "compressorRegistry",
+          "decompressorRegistry",
+          "directExecutor",
+          "executor",
+          "fallbackHandlerRegistry",
+          "handshakeTimeout",
+          "keepAliveTime",
+          "keepAliveTimeout",
+          "maxConnectionAge",
+          "maxConnectionAgeGrace",
+          "maxConnectionIdle",
+          "maxInboundMessageSize",
+          "maxInboundMetadataSize",
+          "permitKeepAliveTime",
+          "permitKeepAliveWithoutCalls",
+          "toString");
+
+  private final BuilderOptions options = new BuilderOptions(SUPPORTED_OPTIONS);
   private final PulseGrpc pulse;
   private final ServerBuilder<?> delegate;
   private final Map<String, ServerServiceDefinition> servicesByName = new LinkedHashMap<>();
@@ -33,10 +57,16 @@ final class CachingServerBuilder extends ForwardingServerBuilder<CachingServerBu
   CachingServerBuilder(PulseGrpc pulse, SocketAddress address, ServerCredentials credentials) {
     this.pulse = pulse;
     this.delegate = NettyServerBuilder.forAddress(address, credentials);
+    if (credentials instanceof TlsServerCredentials tls) {
+      pulse.checkClientAuthentication(tls.getClientAuth(), options);
+    } else if (!(credentials instanceof InsecureServerCredentials)) {
+      options.addUnsupportedOption(credentials.getClass().getSimpleName());
+    }
   }
 
   @Override
   protected ServerBuilder<?> delegate() {
+    options.recordForwardedOption();
     return delegate;
   }
 
@@ -72,9 +102,25 @@ final class CachingServerBuilder extends ForwardingServerBuilder<CachingServerBu
     return super.maxInboundMetadataSize(byteCount);
   }
 
-  /** From here on, other instances can call the cacheable methods. */
+  /** From here on, other instances can call the cacheable methods, or learn that none is cached. */
   @Override
   public Server build() {
+    if (options.checkSupported("The server")) {
+      addCachedServices();
+    } else {
+      servicesByName.values().forEach(delegate::addService);
+      interceptors.forEach(delegate::intercept);
+    }
+    Server server = delegate.build();
+    try {
+      pulse.node.listen(pulse.instance.config().linkAddress());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return server;
+  }
+
+  private void addCachedServices() {
     var cache = new ServiceCache(pulse);
     for (ServerServiceDefinition service : servicesByName.values()) {
       delegate.addService(cache.addService(service, interceptors, limits));
@@ -83,13 +129,6 @@ final class CachingServerBuilder extends ForwardingServerBuilder<CachingServerBu
     Set<String> cacheableNames = cache.getCachedNames();
     interceptors.forEach(
         interceptor -> delegate.intercept(new OtherMethodInterceptor(interceptor, cacheableNames)));
-    Server server = delegate.build();
-    try {
-      pulse.node.listen(pulse.instance.config().linkAddress());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return server;
   }
 
   /** Skips the cacheable methods, which run the interceptor behind the cache. */

@@ -22,38 +22,43 @@ final class CallRouter extends Channel {
   final PulseGrpc pulse;
   private final String service;
 
-  /** What the callee sees on a link. It does not depend on the address that a caller dials. */
-  final String linkAuthority;
-
   final ManagedChannel plainChannel;
-  final SizeLimits limits;
+
+  /** Null if the channel has an option that only plain gRPC honors. */
+  private final @Nullable ChannelSettings settings;
+
+  /** The calls that wait for the node, which the plain channel's shutdown does not know. */
+  final PendingCalls pendingCalls = new PendingCalls();
+
   private final Map<String, ReadEndpoint<HttpMessage, HttpMessage>> endpointsByMethodName =
       new ConcurrentHashMap<>();
 
   CallRouter(
       PulseGrpc pulse,
       String service,
-      String linkAuthority,
       ManagedChannel plainChannel,
-      SizeLimits limits) {
+      @Nullable ChannelSettings settings) {
     this.pulse = pulse;
     this.service = service;
-    this.linkAuthority = linkAuthority;
     this.plainChannel = plainChannel;
-    this.limits = limits;
+    this.settings = settings;
   }
 
   @Override
   public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
     ServiceConfig callee = pulse.node.getConfig().services().get(service);
-    // Call credentials add their metadata only in the transport, where no key would have it.
+    // Call credentials and stream tracers add their metadata only in the transport, where no key
+    // would have it.
     if (callee == null
+        || settings == null
         || !isCacheable(callee, method)
         || options.getCredentials() != null
+        || !options.getStreamTracerFactories().isEmpty()
         || plainChannel.isShutdown()) {
       return createPlainCall(MethodRun.findCurrent(), method, options);
     }
-    return new CachedClientCall<>(this, getSettings(callee).ignoredMetadata(), method, options);
+    return new CachedClientCall<>(
+        this, settings, getSettings(callee).ignoredMetadata(), method, options);
   }
 
   /** A sidecar has no descriptors, so it serves only the listed methods. */

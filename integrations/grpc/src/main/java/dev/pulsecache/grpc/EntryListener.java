@@ -110,7 +110,7 @@ final class EntryListener extends ServerCall.Listener<ByteBuffer> implements Grp
 
   @Override
   public void bypassCache() {
-    var localCall = new LocalServerCall(method.definition, requireNonNull(request));
+    var localCall = new LocalServerCall(method.definition, requireNonNull(request), call);
     startThread(() -> sendResponse(localCall.invokeMethod(), GrpcEntry.BYPASS_STATUS));
   }
 

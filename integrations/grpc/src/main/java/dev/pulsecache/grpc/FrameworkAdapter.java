@@ -6,7 +6,11 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.TlsServerCredentials.ClientAuth;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the cache to the services and channels that a framework builds. A cacheable call skips the
@@ -27,6 +31,15 @@ public final class FrameworkAdapter {
     return pulse;
   }
 
+  /**
+   * Returns whether a server with {@code clientAuth} may cache {@code service}, or logs why not.
+   */
+  public boolean checkServer(String service, ClientAuth clientAuth) {
+    var options = new BuilderOptions(Set.of());
+    pulse.checkClientAuthentication(clientAuth, options);
+    return options.checkSupported("The service " + service);
+  }
+
   /** Serves the cacheable methods of {@code service}, which includes all of its interceptors. */
   public ServerServiceDefinition cacheService(ServerServiceDefinition service, SizeLimits limits) {
     return services.addService(service, List.of(), limits);
@@ -43,13 +56,24 @@ public final class FrameworkAdapter {
         && PulseGrpc.isTransportOnly(credentials);
   }
 
-  /** Returns a channel that runs {@code interceptors}, the last one first, and then the cache. */
+  /**
+   * Returns a channel that runs {@code interceptors}, the last one first, and then the cache. The
+   * other parameters are the options with which {@code plainChannel} was built.
+   */
   public ManagedChannel cacheChannel(
       String service,
       ManagedChannel plainChannel,
       List<ClientInterceptor> interceptors,
-      SizeLimits limits) {
-    var router = new CallRouter(pulse, service, service, plainChannel, limits);
+      SizeLimits limits,
+      @Nullable String userAgent,
+      Map<String, ?> serviceConfig) {
+    var options = new BuilderOptions(Set.of());
+    options.recordServiceConfig(serviceConfig);
+    ChannelSettings settings =
+        options.checkSupported("The channel " + service)
+            ? ChannelSettings.create(limits, userAgent, /* executor= */ null)
+            : null;
+    var router = new CallRouter(pulse, service, plainChannel, settings);
     return new CachingChannel(ClientInterceptors.intercept(router, interceptors), router);
   }
 }

@@ -2,10 +2,12 @@ package dev.pulsecache.grpc;
 
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.grpc.WireFormat.UnaryRequest;
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.SecurityLevel;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
@@ -26,6 +28,7 @@ final class LocalServerCall extends ServerCall<ByteBuffer, ByteBuffer> {
 
   private final ServerMethodDefinition<ByteBuffer, ByteBuffer> method;
   private final UnaryRequest request;
+  private final @Nullable ServerCall<?, ?> transportCall;
   private final Thread thread = Thread.currentThread();
   private final List<ByteBuffer> messages = new ArrayList<>(1);
   private final CompletableFuture<Boolean> demand = new CompletableFuture<>();
@@ -34,8 +37,16 @@ final class LocalServerCall extends ServerCall<ByteBuffer, ByteBuffer> {
   private boolean isClosed;
   private volatile boolean isCancelled;
   private volatile boolean hasUsedOtherThread;
+  private volatile boolean needsTransport;
 
-  LocalServerCall(ServerMethodDefinition<ByteBuffer, ByteBuffer> method, UnaryRequest request) {
+  /**
+   * {@code transportCall} is the client's own call, or null if the run may serve several clients.
+   */
+  LocalServerCall(
+      ServerMethodDefinition<ByteBuffer, ByteBuffer> method,
+      UnaryRequest request,
+      @Nullable ServerCall<?, ?> transportCall) {
+    this.transportCall = transportCall;
     this.method = method;
     this.request = request;
   }
@@ -59,7 +70,9 @@ final class LocalServerCall extends ServerCall<ByteBuffer, ByteBuffer> {
       if (!response.isDone() && e instanceof ServiceException failure && isFault(failure)) {
         throw e;
       }
-      logger.error("The method {} threw", getMethodDescriptor().getFullMethodName(), e);
+      if (!needsTransport) {
+        logger.error("The method {} threw", getMethodDescriptor().getFullMethodName(), e);
+      }
       response.complete(
           UnaryResponse.ofFailure(
               Status.UNKNOWN.withDescription("Application error processing RPC")));
@@ -101,6 +114,32 @@ final class LocalServerCall extends ServerCall<ByteBuffer, ByteBuffer> {
   /** Returns whether a thread other than the one in {@link #invokeMethod} has used the call. */
   boolean hasUsedOtherThread() {
     return hasUsedOtherThread;
+  }
+
+  /** Returns whether the run has asked for its peer, so that only a plain call can answer. */
+  boolean needsTransport() {
+    return needsTransport;
+  }
+
+  @Override
+  public Attributes getAttributes() {
+    return getTransportCall().getAttributes();
+  }
+
+  @Override
+  public SecurityLevel getSecurityLevel() {
+    return getTransportCall().getSecurityLevel();
+  }
+
+  /** Ends a run without a transport, which must not decide as if its client were anonymous. */
+  private ServerCall<?, ?> getTransportCall() {
+    if (transportCall != null) {
+      return transportCall;
+    }
+    needsTransport = true;
+    Status status = Status.CANCELLED.withDescription("the call is repeated with its transport");
+    response.complete(UnaryResponse.ofFailure(status));
+    throw status.asRuntimeException();
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.pulsecache.bridge.EmbeddedInstance;
 import dev.pulsecache.config.GrpcConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.determinism.CodePolicy;
 import dev.pulsecache.determinism.RegionalDefaults;
@@ -22,6 +23,7 @@ import io.grpc.ManagedChannelBuilder;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials.ClientAuth;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.file.Path;
@@ -137,6 +139,18 @@ public final class PulseGrpc implements AutoCloseable {
   static boolean isTransportOnly(ChannelCredentials credentials) {
     return credentials instanceof InsecureChannelCredentials
         || credentials instanceof TlsChannelCredentials;
+  }
+
+  /** A link never checks a caller against the authorities of the application's own server. */
+  void checkClientAuthentication(ClientAuth clientAuth, BuilderOptions options) {
+    TlsConfig tls = node.getConfig().security().tls();
+    boolean authenticatesLinks = tls != null && !tls.acceptsPlaintext();
+    if (clientAuth == ClientAuth.REQUIRE
+        && !(settings.trustsClusterCertificates() && authenticatesLinks)) {
+      options.addUnsupportedOption(
+          "its check of client certificates (to accept those of the cluster, set"
+              + " grpc.trust_cluster_certificates, and security.tls with the mode require)");
+    }
   }
 
   IoLoop getLoop() {

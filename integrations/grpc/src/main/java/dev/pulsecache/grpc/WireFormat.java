@@ -14,7 +14,6 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -90,7 +89,7 @@ final class WireFormat {
     Status status = response.status();
     fields.trailers().add(Map.entry(GrpcMessages.STATUS_TRAILER, "" + status.getCode().value()));
     if (status.getDescription() != null) {
-      String text = URLEncoder.encode(status.getDescription(), UTF_8).replace("+", "%20");
+      String text = GrpcMessages.encodeStatusMessage(status.getDescription());
       fields.trailers().add(Map.entry(GrpcMessages.MESSAGE_TRAILER, text));
     }
     List<ByteBuffer> parts = new ArrayList<>();

@@ -9,7 +9,10 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 
-/** Refuses one user, and copies the metadata whose names start with "echo" to the response. */
+/**
+ * Refuses one user, and copies the metadata whose names start with "echo" to the response. That
+ * also gets the request's value of each name in "copy", and a constant for each name in "send".
+ */
 final class EchoInterceptor implements ServerInterceptor {
   static final Metadata.Key<String> USER_HEADER = createKey("user");
   static final Context.Key<String> USER = Context.key("user");
@@ -37,6 +40,9 @@ final class EchoInterceptor implements ServerInterceptor {
           @Override
           public void close(Status status, Metadata trailers) {
             copyMetadata(headers, trailers);
+            if (headers.containsKey(createKey("copy-authority"))) {
+              trailers.put(createKey("seen-authority"), call.getAuthority());
+            }
             super.close(status, trailers);
           }
         };
@@ -46,7 +52,13 @@ final class EchoInterceptor implements ServerInterceptor {
 
   private static void copyMetadata(Metadata source, Metadata target) {
     for (String name : source.keys()) {
-      if (name.startsWith("echo") && name.endsWith("-bin")) {
+      if (name.equals("copy")) {
+        for (String copiedName : source.getAll(createKey(name))) {
+          target.put(createKey("seen-" + copiedName), "" + source.get(createKey(copiedName)));
+        }
+      } else if (name.equals("send")) {
+        source.getAll(createKey(name)).forEach(sent -> target.put(createKey(sent), "value"));
+      } else if (name.startsWith("echo") && name.endsWith("-bin")) {
         copyValues(Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER), source, target);
       } else if (name.startsWith("echo")) {
         copyValues(createKey(name), source, target);

@@ -75,7 +75,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(Path directory, String frontCallee, String requestTimeout) throws Exception {
-    var store = addResource(new StoreCluster(directory, 1, Map.of(), Map.of(), _ -> {}));
+    var store =
+        addResource(new StoreCluster(directory, 1, Map.of(), Map.of("lease", Map.of()), _ -> {}));
     clusterFile = directory.resolve("cluster.yaml");
     ClusterFile file = createClusterFile(store.getConfig().getProcesses(), requestTimeout);
     file.write(clusterFile);
@@ -112,7 +113,6 @@ final class TestCluster implements AutoCloseable {
     return ClusterFile.parse(
             """
             request_timeout: %7$s
-            lease: {duration: 4s} # A stall of the test machine must not suspend results.
             audit_sample_rate: 0
             services:
               front: {}

@@ -1,10 +1,12 @@
 package com.acme.shop;
 
+import static com.acme.shop.EchoInterceptor.createKey;
 import static com.acme.shop.ScriptedCatalog.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.pulsecache.bridge.GrpcMessages;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.store.StoreCluster;
 import io.grpc.CallOptions;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares each way through the cache with plain gRPC. */
 @Timeout(180)
@@ -44,6 +47,8 @@ class TransparencyTest {
       return name;
     }
   }
+
+  private static final String TRACEPARENT = "00-" + "a".repeat(32) + "-" + "b".repeat(16) + "-01";
 
   @AutoClose static TestCluster cluster;
   static Channel plainChannel;
@@ -94,6 +99,94 @@ class TransparencyTest {
         "echo.x",
         "1");
     assertSameAsPlain(route, request, CallOptions.DEFAULT, "echo", "x".repeat(7000));
+  }
+
+  @ParameterizedTest
+  @FieldSource("routes")
+  void keepsMetadataWhoseNameHttpUses(Route route) {
+    for (String name : List.of("date", "trailer", "expect", "proxy-authorization")) {
+      assertSameAsPlain(
+          route,
+          createRequest("echo/"),
+          CallOptions.DEFAULT,
+          name,
+          "a",
+          "copy",
+          name,
+          "send",
+          name);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("routes")
+  void keepsUserAgent(Route route) {
+    assertSameAsPlain(route, createRequest("echo/"), CallOptions.DEFAULT, "copy", "user-agent");
+  }
+
+  @Test
+  void keepsUserAgentAndAuthorityOfChannel() {
+    Channel channel =
+        cluster.buildChannel(cluster.createFrontChannelBuilder("catalog").userAgent("wholesale"));
+    Exchange exchange =
+        Exchange.fetch(channel, "echo/", "copy", "user-agent", "copy-authority", "");
+
+    assertThat(exchange.trailers.get(createKey("seen-user-agent")))
+        .startsWith("wholesale grpc-java-netty/");
+    assertThat(exchange.trailers.get(createKey("seen-authority"))).isEqualTo(channel.authority());
+  }
+
+  /** Brave reads baggage only beside a trace. */
+  @ParameterizedTest
+  @FieldSource("routes")
+  void sendsTraceBesideBaggage(Route route) {
+    Exchange exchange =
+        Exchange.fetch(
+            route.channel,
+            "echo/",
+            "traceparent",
+            TRACEPARENT,
+            "baggage",
+            "tenant=north",
+            "copy",
+            "baggage",
+            "copy",
+            "traceparent");
+
+    assertThat(exchange.trailers.get(createKey("seen-baggage"))).isEqualTo("tenant=north");
+    assertThat(exchange.trailers.get(createKey("seen-traceparent"))).matches("00-0+1-0+1-00");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cacheable method does not see the ids of its request and its trace",
+      withExceptions = AssertionError.class)
+  void keepsRequestId() {
+    assertSameAsPlain(
+        routes.getFirst(),
+        createRequest("echo/"),
+        CallOptions.DEFAULT,
+        "x-request-id",
+        "7",
+        "copy",
+        "x-request-id");
+  }
+
+  @Test
+  void replacesForwardedAddressAtEntrySidecar() {
+    Channel channel = cluster.connect(cluster.sidecarAddress);
+    Exchange exchange =
+        Exchange.fetch(channel, "echo/", "x-forwarded-for", "10.0.0.1", "copy", "x-forwarded-for");
+
+    assertThat(exchange.trailers.get(createKey("seen-x-forwarded-for")))
+        .isEqualTo("192.0.0.8, 127.0.0.1");
+  }
+
+  /** grpc-js decodes the message with {@code decodeURI}, which keeps the escapes of delimiters. */
+  @Test
+  void escapesStatusMessageAsGrpcDoes() {
+    assertThat(GrpcMessages.encodeStatusMessage(" id=-1, see a/b?c#d: 100% \u00e9\n "))
+        .isEqualTo("%20id=-1, see a/b?c#d: 100%25 %C3%A9%0A%20");
   }
 
   @ParameterizedTest

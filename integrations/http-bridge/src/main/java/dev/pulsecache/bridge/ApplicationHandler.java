@@ -48,16 +48,20 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
 
   private FullHttpResponse fetchResponse(
       RequestContext context, HttpMessage request, ApplicationClient.Exchange exchange) {
+    String placeholder =
+        context.forwardsTracingHeaders || request.getHeaderValues(Messages.BAGGAGE_HEADER).isEmpty()
+            ? null
+            : Messages.PLACEHOLDER_TRACEPARENT;
     var _ =
         contexts.awaitResponse(
             loop,
             context,
             token -> {
-              String headerLines =
+              String traceContext =
                   context.forwardsTracingHeaders
-                      ? Messages.decodeTraceContext(
-                          context.handlerContext.getTraceContext(), request.getMethod())
-                      : "";
+                      ? context.handlerContext.getTraceContext()
+                      : placeholder;
+              String headerLines = Messages.decodeTraceContext(traceContext, request.getMethod());
               client.sendRequest(exchange, token, headerLines);
               return exchange.response;
             });

@@ -1,15 +1,23 @@
 package dev.pulsecache.bridge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +44,22 @@ public final class GrpcMessages {
 
   private static final String TRAILER_PREFIX = "~";
   private static final String BINARY_TRACING_HEADER = "grpc-trace-bin";
+
+  /**
+   * What HTTP/2 prohibits or a transport sets (RFC 9113, section 8.2.2), and the sidecar's names.
+   */
+  private static final Set<String> RESERVED_NAMES =
+      Stream.of(
+              "Connection",
+              "Keep-Alive",
+              "Proxy-Connection",
+              "Upgrade",
+              "TE",
+              Messages.CONTEXT_HEADER,
+              Messages.MARKER_HEADER)
+          .map(name -> name.toLowerCase(Locale.ROOT))
+          .collect(Collectors.toUnmodifiableSet());
+
   private static final int MAX_ENDPOINT_METHOD_LENGTH = 100;
 
   /** The metadata of a message. A response without headers is a Trailers-Only one. */
@@ -73,9 +97,15 @@ public final class GrpcMessages {
     HttpHeaders headers = new DefaultHttpHeaders();
     metadata.forEach(entry -> headers.add(entry.getKey(), entry.getValue()));
     String traceContext = Messages.encodeTraceContext(headers);
-    Messages.removeUnforwardedHeaders("GET", headers);
+    boolean hasTracedBaggage =
+        headers.contains(Messages.BAGGAGE_HEADER) && headers.contains(Messages.TRACEPARENT);
+    RESERVED_NAMES.forEach(headers::remove);
+    Messages.removeTracingHeaders(headers);
     headers.remove(TIMEOUT_HEADER).remove(BINARY_TRACING_HEADER);
     ignoredNames.forEach(headers::remove);
+    if (hasTracedBaggage && headers.contains(Messages.BAGGAGE_HEADER)) {
+      headers.set(Messages.TRACEPARENT, Messages.PLACEHOLDER_TRACEPARENT);
+    }
     headers.set(AUTHORITY_HEADER, authority);
     if (!headers.contains(CONTENT_TYPE.getKey())) {
       headers.set(CONTENT_TYPE.getKey(), CONTENT_TYPE.getValue());
@@ -87,7 +117,7 @@ public final class GrpcMessages {
   }
 
   /**
-   * Returns a response without the metadata that describes one run or one hop.
+   * Returns a response without the metadata that describes one hop.
    *
    * @throws IllegalArgumentException if HTTP prohibits a character of {@code fields}
    */
@@ -106,13 +136,41 @@ public final class GrpcMessages {
       String name = entry.getKey();
       if (name.equals(MESSAGE_TRAILER)) { // HTTP/1.1 permits no leading space.
         lines.add(Map.entry(prefix + name, entry.getValue().replaceFirst("^ ", "%20")));
-      } else if (!Messages.isHopOrTracingHeader(name)
-          && !name.equals("date")
-          && !name.equals(BINARY_TRACING_HEADER)
-          && !name.equalsIgnoreCase(Freshness.EXPIRY_HEADER)) {
+      } else if (!RESERVED_NAMES.contains(name)) {
         lines.add(Map.entry(prefix + name, entry.getValue()));
       }
     }
+  }
+
+  /**
+   * Returns the {@code fields} of a sidecar's application without those that describe one run: its
+   * expiry, its trace, and the time that an HTTP/2 library adds.
+   */
+  public static Fields removeRunMetadata(Fields fields) {
+    return new Fields(
+        fields.headers().stream().filter(entry -> !describesRun(entry)).toList(),
+        fields.trailers().stream().filter(entry -> !describesRun(entry)).toList());
+  }
+
+  private static boolean describesRun(Map.Entry<String, String> entry) {
+    String name = entry.getKey();
+    return Messages.isTracingHeader(name)
+        || name.equals(BINARY_TRACING_HEADER)
+        || name.equalsIgnoreCase(Freshness.EXPIRY_HEADER)
+        || (name.equals("date") && DateFormatter.parseHttpDate(entry.getValue()) != null);
+  }
+
+  /** Escapes only what gRPC requires, since grpc-js does not decode every other escape. */
+  public static String encodeStatusMessage(String message) {
+    var text = new StringBuilder();
+    for (byte code : message.getBytes(UTF_8)) {
+      if (code >= ' ' && code <= '~' && code != '%') {
+        text.append((char) code);
+      } else {
+        text.append('%').append(HexFormat.of().withUpperCase().toHexDigits(code));
+      }
+    }
+    return text.toString().replaceAll("^ | $", "%20"); // A field cannot start or end with a space.
   }
 
   /** Unlike {@link HttpMessage#getHeaders}, keeps the trailing spaces of a status message. */

@@ -51,7 +51,7 @@ public final class Messages {
   private static final Pattern MARKER_LINE =
       Pattern.compile("(?i)(?<=\n)" + MARKER_HEADER + ":[^\n]*\n");
 
-  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final List<AsciiString> OTHER_TRACING_HEADERS =
       listNames(
           "tracestate",
@@ -79,16 +79,24 @@ public final class Messages {
           "x-amz-cf-id",
           "x-azure-ref");
 
-  private static final Set<String> HOP_AND_TRACING_NAMES =
-      Stream.of(HOP_HEADERS, List.of(TRACEPARENT), OTHER_TRACING_HEADERS)
-          .flatMap(List::stream)
-          .map(name -> name.toLowerCase().toString())
+  private static final Set<String> TRACING_NAMES =
+      Stream.concat(Stream.of(TRACEPARENT), OTHER_TRACING_HEADERS.stream())
+          .map(AsciiString::toString)
           .collect(Collectors.toUnmodifiableSet());
+
+  /**
+   * The {@code traceparent} of a cacheable request with {@code baggage}, which Brave reads only
+   * beside one. It is constant, so that it can be in a key, and it is not sampled.
+   */
+  static final String PLACEHOLDER_TRACEPARENT =
+      "00-00000000000000000000000000000001-0000000000000001-00";
+
+  static final String BAGGAGE_HEADER = "baggage";
 
   private Messages() {}
 
-  static boolean isHopOrTracingHeader(String lowerCaseName) {
-    return HOP_AND_TRACING_NAMES.contains(lowerCaseName);
+  static boolean isTracingHeader(String lowerCaseName) {
+    return TRACING_NAMES.contains(lowerCaseName);
   }
 
   /** Returns the request as the application will see it. Modifies the exchange's headers. */

@@ -8,6 +8,7 @@ import dev.pulsecache.bridge.GrpcEntry;
 import dev.pulsecache.bridge.GrpcMessages;
 import dev.pulsecache.bridge.RequestContexts;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
+import dev.pulsecache.config.AddressRange;
 import dev.pulsecache.config.GrpcConfig;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -35,6 +36,7 @@ final class GrpcInboundProxy {
   private final Clock clock;
   private final ServiceNode node;
   private final GrpcConfig settings;
+  private final ForwardingHeaders forwardingHeaders;
   private final GrpcApplicationClient application;
   private final RequestContexts contexts;
   private final ResponsePolicy policy;
@@ -45,13 +47,17 @@ final class GrpcInboundProxy {
       Clock clock,
       ServiceNode node,
       GrpcConfig settings,
+      List<AddressRange> trustedProxies,
       GrpcApplicationClient application,
       RequestContexts contexts,
       ResponsePolicy policy) {
     this.loop = loop;
     this.clock = clock;
     this.node = node;
-    this.settings = settings;
+    this.settings =
+        settings.withIgnoredMetadata(
+            ForwardingHeaders.excludeAddressNames(settings.ignoredMetadata()));
+    this.forwardingHeaders = new ForwardingHeaders(trustedProxies, settings.ignoredMetadata());
     this.application = application;
     this.contexts = contexts;
     this.policy = policy;
@@ -105,7 +111,8 @@ final class GrpcInboundProxy {
       } else {
         policy.markUncached(handlerContext, request, reason);
       }
-      return GrpcMessages.createResponse(response.fields(), response.body());
+      return GrpcMessages.createResponse(
+          GrpcMessages.removeRunMetadata(response.fields()), response.body());
     } catch (CompletionException e) {
       throw e.getCause() instanceof ServiceException failure ? failure : e;
     } catch (IllegalArgumentException e) {
@@ -122,6 +129,12 @@ final class GrpcInboundProxy {
   }
 
   void handleCall(IncomingCall call) {
+    forwardingHeaders.rewriteHeaders(
+        call.listMetadata(),
+        call.getClientAddress().getAddress(),
+        settings.cacheableMethods().contains(call.getFullMethodName()),
+        call.getHeaders()::remove,
+        call.getHeaders()::set);
     var responder = new CallResponder(call);
     GrpcCalls.readRequest(
         call,

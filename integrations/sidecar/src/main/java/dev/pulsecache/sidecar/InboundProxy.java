@@ -34,10 +34,11 @@ record InboundProxy(
           403,
           "Cross-origin browser requests must not write, unless sidecar.allowed_origins lists their origin");
     }
-    if (method.equals("HEAD") && handlers.isCacheableTarget(target)) {
+    boolean isListedPath = handlers.isCacheableTarget(target);
+    if (method.equals("HEAD") && isListedPath) {
       method = "GET"; // Shares the cached response; the server omits its body.
     }
-    HttpMessage request = rules.createRequest(exchange, method, target);
+    HttpMessage request = rules.createClientRequest(exchange, method, target, isListedPath);
     Endpoint<?, ?> endpoint =
         rules.isRead(exchange, target) ? service.readEndpoint() : service.writeEndpoint();
     var key = new CallKey(endpoint.getName(), HttpMessage.CODEC.encode(request));

@@ -247,6 +247,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             options.clock(),
             node,
             grpc,
+            settings.trustedProxies(),
             client,
             contexts,
             new ResponsePolicy(version, resultLifetime));

@@ -8,12 +8,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.grpc.client.autoconfigure.GrpcChannelFactoryCustomizer;
+import org.springframework.boot.grpc.client.autoconfigure.GrpcClientDefaultServiceConfigCustomizer;
 import org.springframework.boot.grpc.client.autoconfigure.GrpcClientProperties;
 import org.springframework.context.ApplicationContext;
 import org.springframework.grpc.client.ChannelBuilderOptions;
@@ -61,13 +63,19 @@ record CachingChannelFactory(ApplicationContext context, GrpcChannelFactory dele
     if (deadline != null && deadline.toMillis() > 0) {
       interceptors.add(new DefaultDeadlineSetupClientInterceptor(deadline));
     }
+    Map<String, Object> serviceConfig = new HashMap<>();
+    if (settings.getServiceConfig() != null) {
+      settings.getServiceConfig().applyTo(serviceConfig);
+    }
     return adapter.cacheChannel(
         name,
         plainChannel,
         interceptors,
         BootDefaults.createLimits(
             settings.getInbound().getMessage().getMaxSize(),
-            settings.getInbound().getMetadata().getMaxSize()));
+            settings.getInbound().getMetadata().getMaxSize()),
+        settings.getUserAgent(),
+        serviceConfig);
   }
 
   private boolean checkUncustomized(String name, ChannelBuilderOptions options) {
@@ -81,7 +89,8 @@ record CachingChannelFactory(ApplicationContext context, GrpcChannelFactory dele
         List.of(
             GrpcChannelFactory.class,
             GrpcChannelFactoryCustomizer.class,
-            GrpcChannelBuilderCustomizer.class));
+            GrpcChannelBuilderCustomizer.class,
+            GrpcClientDefaultServiceConfigCustomizer.class));
   }
 
   private GrpcClientProperties.Channel getSettings(String name) {

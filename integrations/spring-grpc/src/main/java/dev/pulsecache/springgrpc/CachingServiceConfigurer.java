@@ -30,8 +30,11 @@ final class CachingServiceConfigurer extends DefaultGrpcServiceConfigurer
   public ServerServiceDefinition configure(
       GrpcServiceSpec spec, @Nullable GrpcServerFactory factory) {
     ServerServiceDefinition service = super.configure(spec, factory);
+    GrpcServerProperties properties = context.getBean(GrpcServerProperties.class);
     if (factory == null
         || !BootDefaults.isNettyFactory(factory)
+        || !adapter.checkServer(
+            service.getServiceDescriptor().getName(), properties.getSsl().getClientAuth())
         || !BootDefaults.checkBeans(
             context,
             "The service " + service.getServiceDescriptor().getName(),
@@ -42,7 +45,7 @@ final class CachingServiceConfigurer extends DefaultGrpcServiceConfigurer
       return service;
     }
     hasCachedService = true;
-    GrpcServerProperties.Inbound inbound = context.getBean(GrpcServerProperties.class).getInbound();
+    GrpcServerProperties.Inbound inbound = properties.getInbound();
     return adapter.cacheService(
         service,
         BootDefaults.createLimits(

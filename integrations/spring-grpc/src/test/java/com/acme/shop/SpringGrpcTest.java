@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.grpc.ProtobufCodec;
 import dev.pulsecache.grpc.PulseGrpc;
 import dev.pulsecache.postgres.PostgresSchema;
 import dev.pulsecache.postgres.PostgresServer;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.transport.DevelopmentCertificates;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptor;
 import io.grpc.Context;
@@ -201,15 +203,14 @@ class SpringGrpcTest {
   @BeforeAll
   static void startServices(@TempDir Path directory) throws Exception {
     Map<String, Integer> instanceCounts =
-        Map.of("front", 1, "catalog", 1, "customized", 1, "sql", 1);
-    cluster = new StoreCluster(directory, 1, instanceCounts, Map.of(), _ -> {});
+        Map.of("front", 1, "catalog", 1, "customized", 1, "sql", 1, "secured", 1);
+    cluster = new StoreCluster(directory, 1, instanceCounts, Map.of("lease", Map.of()), _ -> {});
     instanceCounts.keySet().forEach(service -> cluster.stopProcess(service + "-0"));
     clusterFile = directory.resolve("cluster.yaml");
     ClusterFile.parse(
             """
-            services: {front: {}, catalog: {}, customized: {}, sql: {}}
+            services: {front: {}, catalog: {}, customized: {}, sql: {}, secured: {}}
             request_timeout: 60s
-            lease: {duration: 4s}
             audit_sample_rate: 0
             """)
         .withProcesses(cluster.getConfig().getProcesses())
@@ -305,17 +306,42 @@ class SpringGrpcTest {
   @Test
   void keepsInterceptorOfServerCustomizer() {
     try (var customized = startService(CustomizedApplication.class, "customized", "none")) {
-      front
-          .getBean(GrpcClientProperties.class)
-          .getChannel()
-          .computeIfAbsent("customized", _ -> new GrpcClientProperties.Channel())
-          .setTarget(getTarget(customized));
+      setTarget("customized", customized);
       var blocked = connectAsUser("customized", "blocked");
       assertThatThrownBy(() -> blocked.getProduct(createRequest("user")))
           .hasMessage("PERMISSION_DENIED");
       assertThat(connectAsUser("customized", "ann").getProduct(createRequest("user")).getTagsList())
           .containsExactly("ann");
     }
+  }
+
+  @Test
+  void keepsCheckOfClientCertificate(@TempDir Path directory) throws Exception {
+    TlsConfig files = DevelopmentCertificates.createFiles(directory, "shop", List.of("127.0.0.1"));
+    try (var secured =
+        startService(
+            CatalogApplication.class,
+            "secured",
+            "none",
+            "--spring.ssl.bundle.pem.shop.keystore.certificate=" + files.certificateFile(),
+            "--spring.ssl.bundle.pem.shop.keystore.private-key=" + files.privateKeyFile(),
+            "--spring.ssl.bundle.pem.shop.truststore.certificate="
+                + files.trustedCertificatesFile(),
+            "--spring.grpc.server.ssl.bundle=shop",
+            "--spring.grpc.server.ssl.client-auth=require")) {
+      setTarget("secured", secured);
+      assertThatThrownBy(() -> connectAsUser("secured", "ann").getProduct(createRequest("user")))
+          .hasMessageStartingWith("UNAVAILABLE");
+      assertThat(secured.getBean(CatalogService.class).runCount).hasValue(0);
+    }
+  }
+
+  private static void setTarget(String channelName, ConfigurableApplicationContext service) {
+    front
+        .getBean(GrpcClientProperties.class)
+        .getChannel()
+        .computeIfAbsent(channelName, _ -> new GrpcClientProperties.Channel())
+        .setTarget(getTarget(service));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.pulsecache.sidecar.http2;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,7 +23,6 @@ import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2StreamFrame;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -223,7 +221,7 @@ public final class IncomingCall extends StreamHandler {
             : createHeaders(List.of(GrpcMessages.CONTENT_TYPE)).status("200");
     trailers
         .setInt(GrpcMessages.STATUS_TRAILER, statusCode)
-        .set(GrpcMessages.MESSAGE_TRAILER, URLEncoder.encode(message, UTF_8).replace("+", "%20"));
+        .set(GrpcMessages.MESSAGE_TRAILER, GrpcMessages.encodeStatusMessage(message));
     sendLastFrame(new DefaultHttp2HeadersFrame(trailers, /* endStream= */ true));
   }
 
