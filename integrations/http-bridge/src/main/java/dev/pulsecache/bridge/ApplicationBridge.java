@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,15 +60,26 @@ public final class ApplicationBridge implements AutoCloseable {
     return new CachePolicy(statusCode, copyHeaders(entries), requestTime);
   }
 
-  /** Makes {@code node} answer the calls of {@code service} by forwarding them. */
-  public void addEndpoints(ServiceNode node, HttpService service, ReadObserver observer) {
+  /**
+   * Makes {@code node} answer the calls of {@code service} by forwarding them.
+   *
+   * @param mayBeCached says whether a caller may cache the response that a read has got. Any other
+   *     keeps its caching and tracing headers.
+   */
+  public void addEndpoints(
+      ServiceNode node,
+      HttpService service,
+      ReadObserver observer,
+      Predicate<IntegrationContext> mayBeCached) {
     node.addEndpoint(
         service.readEndpoint(),
-        (context, request) -> observer.observeRead(context, () -> forwardRead(context, request)));
+        (context, request) ->
+            observer.observeRead(context, () -> forwardRead(context, request, mayBeCached)));
     node.addEndpoint(service.writeEndpoint(), handler::handleWrite);
   }
 
-  private HttpMessage forwardRead(IntegrationContext context, HttpMessage request) {
+  private HttpMessage forwardRead(
+      IntegrationContext context, HttpMessage request, Predicate<IntegrationContext> mayBeCached) {
     Instant requestTime = Instant.now();
     return handler.forwardRequest(
         new RequestContext(context, false),
@@ -75,8 +87,10 @@ public final class ApplicationBridge implements AutoCloseable {
         response -> {
           new CachePolicy(response.status().code(), response.headers(), requestTime)
               .restrictCaching(context);
-          Messages.removeTracingHeaders(response.headers());
-          CachePolicy.prohibitDownstreamCaching(response.headers());
+          if (mayBeCached.test(context)) {
+            Messages.removeTracingHeaders(response.headers());
+            CachePolicy.prohibitDownstreamCaching(response.headers());
+          }
         });
   }
 
@@ -84,6 +98,11 @@ public final class ApplicationBridge implements AutoCloseable {
   public @Nullable IntegrationContext findContext(String token) {
     RequestContext context = handler.contexts().findContext(token);
     return context == null ? null : context.handlerContext;
+  }
+
+  /** Returns whether {@code token} claims to be one of this bridge, whether or not it is valid. */
+  public boolean hasOwnPrefix(String token) {
+    return handler.contexts().hasOwnPrefix(token);
   }
 
   @Override

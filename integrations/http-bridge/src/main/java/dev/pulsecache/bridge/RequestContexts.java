@@ -20,14 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that the application is handling, by context header. Confined to the event loop,
- * except for {@link #findContext}.
+ * except for {@link #findContext} and {@link #hasOwnPrefix}.
  */
 public final class RequestContexts {
   /** Keeps a token of another process, or of an earlier run, from naming a request here. */
   private final String tokenPrefix = UUID.randomUUID() + ".";
 
   private final Map<String, RequestContext> contextsByToken = new ConcurrentHashMap<>();
-  private long nextSequence;
 
   /** The state of the outbound operations of one request. */
   public static final class RequestContext {
@@ -113,10 +112,15 @@ public final class RequestContexts {
   }
 
   private String openContext(RequestContext context) {
-    String token = tokenPrefix + nextSequence++;
+    String token = tokenPrefix + UUID.randomUUID(); // One token must not reveal another.
     context.hasToken = true;
     contextsByToken.put(token, context);
     return token;
+  }
+
+  /** Returns whether {@code token} has this process's prefix, even if its request has ended. */
+  boolean hasOwnPrefix(String token) {
+    return token.startsWith(tokenPrefix);
   }
 
   @Nullable RequestContext findContext(String token) {

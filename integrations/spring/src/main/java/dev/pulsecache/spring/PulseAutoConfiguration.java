@@ -14,7 +14,6 @@ import dev.pulsecache.spring.node.EmbeddedNode;
 import dev.pulsecache.spring.node.PulseProperties;
 import dev.pulsecache.spring.shared.SharedBeanPostProcessor;
 import dev.pulsecache.spring.tracking.Agent;
-import dev.pulsecache.spring.tracking.ScopedTask;
 import dev.pulsecache.spring.tracking.TracingBaggage;
 import dev.pulsecache.spring.web.ConcurrencyLimitFilter;
 import dev.pulsecache.spring.web.LinkServer;
@@ -44,7 +43,6 @@ import org.springframework.boot.context.properties.EnableConfigurationProperties
 import org.springframework.boot.context.properties.source.InvalidConfigurationPropertyValueException;
 import org.springframework.boot.flyway.autoconfigure.FlywayConfigurationCustomizer;
 import org.springframework.boot.health.contributor.HealthIndicator;
-import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.boot.http.client.HttpClientSettings;
 import org.springframework.boot.restclient.RestClientCustomizer;
 import org.springframework.boot.tomcat.ConfigurableTomcatWebServerFactory;
@@ -60,7 +58,6 @@ import org.springframework.core.PriorityOrdered;
 import org.springframework.core.annotation.Order;
 import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
-import org.springframework.core.task.TaskDecorator;
 import org.springframework.http.client.reactive.ClientHttpConnector;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
@@ -178,17 +175,17 @@ public final class PulseAutoConfiguration {
     return new ServerPorts();
   }
 
+  /** Precedes the application's customizers, so it finds the factory that Spring Boot has set. */
   @Bean
-  RestClientCustomizer pulseRestClientCustomizer(
-      ClusterCalls calls,
-      ClientHttpRequestFactoryBuilder<?> factoryBuilder,
-      HttpClientSettings settings) {
-    return new RestClientRouter(calls, () -> factoryBuilder.build(settings));
+  @Order(Ordered.HIGHEST_PRECEDENCE)
+  RestClientCustomizer pulseRestClientCustomizer(ClusterCalls calls) {
+    return builder -> RestClientRouter.routeBootFactory(builder, calls);
   }
 
+  /** Follows the application's customizers, which may have set another factory. */
   @Bean
-  TaskDecorator pulseTaskDecorator() {
-    return ScopedTask::wrapTask;
+  RestClientCustomizer pulseLastRestClientCustomizer(ClusterCalls calls) {
+    return builder -> RestClientRouter.routeFinalFactory(builder, calls);
   }
 
   @Bean
@@ -241,12 +238,11 @@ public final class PulseAutoConfiguration {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(WebClientCustomizer.class)
   static class WebClientConfiguration {
-    /** Follows Boot's customizer, which sets the same connector. */
+    /** Follows the customizers of Spring Boot and of the application, which set the connector. */
     @Bean
-    @Order(1)
     WebClientCustomizer pulseWebClientCustomizer(
         ClusterCalls calls, ObjectProvider<ClientHttpConnector> connector) {
-      return builder -> builder.clientConnector(new WebClientRouter(calls, connector.getObject()));
+      return builder -> WebClientRouter.routeConnector(builder, calls, connector.getObject());
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.boot.http.client.HttpClientSettings;
 import org.springframework.boot.http.client.HttpRedirects;
 import org.springframework.http.HttpHeaders;
@@ -32,6 +34,7 @@ import org.springframework.util.ClassUtils;
  * of a GET is its target and its headers. Thread-safe.
  */
 public final class ClusterCalls {
+  private static final Logger logger = LoggerFactory.getLogger(ClusterCalls.class);
   private static final String BAGGAGE = "baggage";
   private static final Input BAGGAGE_INPUT =
       new Input.RequestProperty(
@@ -41,7 +44,11 @@ public final class ClusterCalls {
   private static final Set<Integer> REDIRECT_STATUS_CODES = Set.of(301, 302, 303, 307, 308);
   private static final int MAX_REDIRECT_COUNT = 20;
 
-  private final boolean followsRedirectsByDefault;
+  /** Every HTTP client sends one. A constant lets all callers share the callee's results. */
+  private static final String USER_AGENT = "pulse-cache";
+
+  private final CallSettings defaultSettings;
+  private final Set<String> loggedTransports = ConcurrentHashMap.newKeySet();
   private final EmbeddedNode node;
   private final Credentials credentials;
   private final Input tracerBaggage;
@@ -52,7 +59,11 @@ public final class ClusterCalls {
       Credentials credentials,
       TracingBaggage baggage,
       HttpClientSettings settings) {
-    followsRedirectsByDefault = settings.redirects() != HttpRedirects.DONT_FOLLOW;
+    defaultSettings =
+        new CallSettings(
+            settings.redirects() != HttpRedirects.DONT_FOLLOW,
+            settings.readTimeout(),
+            /* decompressesBody= */ true);
     this.credentials = credentials;
     this.tracerBaggage = new Input.Baggage(baggage);
     this.node = node;
@@ -64,10 +75,21 @@ public final class ClusterCalls {
         && node.serviceNode.getConfig().services().containsKey(uri.getAuthority());
   }
 
-  /** Like the other overload, with the redirect setting of Spring Boot's HTTP clients. */
-  public HttpMessage sendRequest(String method, URI uri, HttpHeaders headers, byte[] body)
-      throws IOException {
-    return sendRequest(method, uri, headers, body, followsRedirectsByDefault);
+  /** Returns the settings of Spring Boot's HTTP clients. */
+  CallSettings getDefaultSettings() {
+    return defaultSettings;
+  }
+
+  /** Logs, once for each class, that {@code transport} keeps a call to {@code uri} from a link. */
+  public void reportPlainCall(URI uri, Object transport) {
+    if (loggedTransports.add(transport.getClass().getName())) {
+      logger.warn(
+          "A call to the service {} is plain HTTP, which is not tracked and needs that host name to"
+              + " resolve, because its {} may change requests in a way that a link would skip. Use"
+              + " Spring Boot's client properties and an interceptor instead.",
+          uri.getAuthority(),
+          transport.getClass().getName());
+    }
   }
 
   /**
@@ -75,17 +97,18 @@ public final class ClusterCalls {
    * follows redirects, and only within its service, for which its credentials are meant.
    */
   public HttpMessage sendRequest(
-      String method, URI uri, HttpHeaders headers, byte[] body, boolean followsRedirects)
+      String method, URI uri, HttpHeaders headers, byte[] body, CallSettings settings)
       throws IOException {
+    TrackingScope.attributeOperation().recordLinkRequest();
     URI target = uri;
     for (int redirectCount = 0; ; redirectCount++) {
       HttpMessage response = sendOnce(method, target, headers, body);
       target =
-          followsRedirects && isRead(method) && redirectCount < MAX_REDIRECT_COUNT
+          settings.followsRedirects() && isRead(method) && redirectCount < MAX_REDIRECT_COUNT
               ? findRedirectTarget(target, response)
               : null;
       if (target == null) {
-        return response;
+        return settings.decompressesBody() ? ContentCodings.decompressResponse(response) : response;
       }
     }
   }
@@ -120,6 +143,9 @@ public final class ClusterCalls {
     HttpHeaders headers = HttpHeaders.copyOf(originalHeaders);
     String traceContext = ApplicationBridge.encodeTraceContext(SpringHeaders.listEntries(headers));
     headers.set(HttpHeaders.HOST, uri.getAuthority());
+    if (!headers.containsHeader(HttpHeaders.USER_AGENT)) {
+      headers.set(HttpHeaders.USER_AGENT, USER_AGENT);
+    }
     credentials.markServiceHeaders(headers, scope);
     recordBaggage(headers.getFirst(BAGGAGE), scope);
     HttpMessage request =

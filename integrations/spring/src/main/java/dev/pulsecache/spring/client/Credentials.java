@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.EnumerablePropertySource;
 import org.springframework.core.env.PropertySource;
@@ -36,7 +37,7 @@ public final class Credentials {
   private static final JsonMapper MAPPER = ClientJson.createMapperBuilder().build();
 
   /** Lists the headers that the caller knows not to hold credentials of its own client. */
-  private static final String SERVICE_HEADER = "Pulse-Service-Headers";
+  public static final String SERVICE_HEADER = "Pulse-Service-Headers";
 
   private static final String AUTHORIZATION = "authorization";
   private static final Pattern ORDINARY_HEADER_NAME =
@@ -137,15 +138,16 @@ public final class Credentials {
   /**
    * Returns whether {@code request} has no user. Expires the result with a service's token.
    *
+   * @param serviceHeader the value of {@link #SERVICE_HEADER}, which {@code request} hides
    * @param checkedNames the lower-case names of the headers that code before the method has read
    */
   public boolean permitCachingAtCaller(
       HttpServletRequest request,
+      @Nullable String serviceHeader,
       List<String> checkedNames,
       boolean hasPrincipal,
       TrackingScope scope) {
-    Set<String> serviceNames =
-        StringUtils.commaDelimitedListToSet(request.getHeader(SERVICE_HEADER));
+    Set<String> serviceNames = StringUtils.commaDelimitedListToSet(serviceHeader);
     String authorization = request.getHeader(AUTHORIZATION);
     if (request.getHeader(HttpHeaders.COOKIE) != null
         || (authorization != null && !serviceNames.contains(AUTHORIZATION))

@@ -18,11 +18,13 @@ import org.springframework.http.client.ClientHttpResponse;
 /** A {@code RestClient} request to a service of the cluster. */
 final class LinkRequest extends AbstractClientHttpRequest {
   private final ClusterCalls calls;
+  private final CallSettings settings;
   private final URI uri;
   private final HttpMethod method;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-  LinkRequest(ClusterCalls calls, URI uri, HttpMethod method) {
+  LinkRequest(ClusterCalls calls, CallSettings settings, URI uri, HttpMethod method) {
+    this.settings = settings;
     this.calls = calls;
     this.uri = uri;
     this.method = method;
@@ -45,7 +47,8 @@ final class LinkRequest extends AbstractClientHttpRequest {
 
   @Override
   protected ClientHttpResponse executeInternal(HttpHeaders headers) throws IOException {
-    return new Response(calls.sendRequest(method.name(), uri, headers, body.toByteArray()));
+    return new Response(
+        calls.sendRequest(method.name(), uri, headers, body.toByteArray(), settings));
   }
 
   private static final class Response implements ClientHttpResponse {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.HttpCookie;
 import java.net.URI;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Publisher;
 import org.springframework.core.io.buffer.DataBuffer;
 import org.springframework.core.io.buffer.DataBufferFactory;
@@ -21,8 +22,10 @@ import org.springframework.http.client.reactive.AbstractClientHttpResponse;
 import org.springframework.http.client.reactive.ClientHttpConnector;
 import org.springframework.http.client.reactive.ClientHttpRequest;
 import org.springframework.http.client.reactive.ClientHttpResponse;
+import org.springframework.http.client.reactive.JdkClientHttpConnector;
 import org.springframework.util.LinkedMultiValueMap;
 import org.springframework.util.MultiValueMap;
+import org.springframework.web.reactive.function.client.WebClient;
 import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
 
@@ -30,10 +33,33 @@ import reactor.core.publisher.Mono;
  * Sends a {@code WebClient} request whose host is a service of the cluster over a link. The call
  * and the operators after it run on a virtual thread in the subscriber's scope, so chained and
  * zipped calls are tracked too.
+ *
+ * @param settings null if {@code externalConnector} may change requests, which a link would skip
  */
-public record WebClientRouter(ClusterCalls calls, ClientHttpConnector externalConnector)
+public record WebClientRouter(
+    ClusterCalls calls, ClientHttpConnector externalConnector, @Nullable CallSettings settings)
     implements ClientHttpConnector {
   private static final DataBufferFactory BUFFERS = DefaultDataBufferFactory.sharedInstance;
+
+  /** Adds the routing to {@code builder}, whose default is {@code bootConnector}. */
+  public static void routeConnector(
+      WebClient.Builder builder, ClusterCalls calls, ClientHttpConnector bootConnector) {
+    ClientHttpConnector connector =
+        Transports.readField(builder, "connector") instanceof ClientHttpConnector current
+            ? current
+            : bootConnector;
+    if (connector instanceof WebClientRouter) {
+      return;
+    }
+    boolean isJdkConnector = connector.getClass() == JdkClientHttpConnector.class;
+    boolean isReplaceable =
+        isJdkConnector
+            ? Transports.hasStatelessJdkClient(connector)
+            : connector.equals(bootConnector);
+    CallSettings settings =
+        calls.getDefaultSettings().withReadTimeoutOf(connector).withDecompression(!isJdkConnector);
+    builder.clientConnector(new WebClientRouter(calls, connector, isReplaceable ? settings : null));
+  }
 
   @Override
   public Mono<ClientHttpResponse> connect(
@@ -41,14 +67,20 @@ public record WebClientRouter(ClusterCalls calls, ClientHttpConnector externalCo
     if (!calls.isClusterService(uri)) {
       return externalConnector.connect(method, uri, requestCallback);
     }
+    if (settings == null) {
+      calls.reportPlainCall(uri, externalConnector);
+      return externalConnector.connect(method, uri, requestCallback);
+    }
     return Mono.defer(
         () -> {
           var request = new Request(method, uri);
-          return requestCallback.apply(request).then(Mono.defer(() -> sendRequest(request)));
+          return requestCallback
+              .apply(request)
+              .then(Mono.defer(() -> sendRequest(request, settings)));
         });
   }
 
-  private Mono<ClientHttpResponse> sendRequest(Request request) {
+  private Mono<ClientHttpResponse> sendRequest(Request request, CallSettings settings) {
     return Mono.create(
         sink ->
             Thread.startVirtualThread(
@@ -61,7 +93,8 @@ public record WebClientRouter(ClusterCalls calls, ClientHttpConnector externalCo
                                     request.method.name(),
                                     request.uri,
                                     request.sentHeaders,
-                                    request.body)));
+                                    request.body,
+                                    settings)));
                       } catch (IOException | RuntimeException e) {
                         sink.error(e);
                       }

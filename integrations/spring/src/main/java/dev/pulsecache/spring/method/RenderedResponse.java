@@ -31,6 +31,9 @@ import org.springframework.http.HttpHeaders;
  * is buffered. The earlier value of each header that is read or written is an {@link Input}.
  */
 final class RenderedResponse extends HttpServletResponseWrapper {
+  /** In a message, says that rendering wrote {@code Content-Length}, which no message can hold. */
+  private static final String LENGTH_MARKER = "Pulse-Has-Content-Length";
+
   private final HttpServletResponse response;
   private final RecordedInputs inputs;
   private final TrackingScope scope;
@@ -48,8 +51,11 @@ final class RenderedResponse extends HttpServletResponseWrapper {
   static void writeMessage(HttpMessage message, HttpServletResponse response) throws IOException {
     response.setStatus(message.getStatusCode());
     Set<String> names = new HashSet<>();
+    boolean hasLength = false;
     for (Map.Entry<String, String> header : message.getHeaders()) {
-      if (names.add(header.getKey())) {
+      if (header.getKey().equals(LENGTH_MARKER)) {
+        hasLength = true;
+      } else if (names.add(header.getKey())) {
         response.setHeader(header.getKey(), header.getValue());
       } else {
         response.addHeader(header.getKey(), header.getValue());
@@ -58,8 +64,11 @@ final class RenderedResponse extends HttpServletResponseWrapper {
     SpringHeaders.prohibitDownstreamCaching(response);
     byte[] bytes = HttpMessage.CODEC.encode(message);
     int length = bytes.length - message.getBodyOffset();
+    // A length would commit a body that fits in the buffer, and so drop the headers of later code.
+    if (hasLength && length > response.getBufferSize()) {
+      response.setContentLength(length);
+    }
     if (length > 0) {
-      declareLargeBody(response, length);
       response.getOutputStream().write(bytes, message.getBodyOffset(), length);
     }
   }
@@ -75,7 +84,9 @@ final class RenderedResponse extends HttpServletResponseWrapper {
     }
     List<Map.Entry<String, String>> headers = new ArrayList<>();
     for (String name : writtenNames) {
-      if (!name.equalsIgnoreCase(HttpHeaders.CONTENT_TYPE)) {
+      if (name.equalsIgnoreCase(HttpHeaders.CONTENT_LENGTH)) {
+        headers.add(Map.entry(LENGTH_MARKER, "true"));
+      } else if (!name.equalsIgnoreCase(HttpHeaders.CONTENT_TYPE)) {
         response.getHeaders(name).forEach(value -> headers.add(Map.entry(name, value)));
       } else if (response.getContentType() != null) {
         headers.add(Map.entry(name, response.getContentType()));
@@ -87,17 +98,7 @@ final class RenderedResponse extends HttpServletResponseWrapper {
   /** Sends the buffered body. */
   void writeBody() throws IOException {
     if (body.size() > 0) {
-      declareLargeBody(response, body.size());
       body.writeTo(response.getOutputStream());
-    }
-  }
-
-  /**
-   * A length would commit a body that fits in the buffer, and so drop the headers of later code.
-   */
-  private static void declareLargeBody(HttpServletResponse response, int length) {
-    if (length > response.getBufferSize()) {
-      response.setContentLength(length);
     }
   }
 

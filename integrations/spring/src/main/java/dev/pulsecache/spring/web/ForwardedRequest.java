@@ -1,5 +1,6 @@
 package dev.pulsecache.spring.web;
 
+import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.spring.client.Credentials;
 import dev.pulsecache.spring.tracking.CallerClassifier;
 import dev.pulsecache.spring.tracking.MissCause;
@@ -63,7 +64,12 @@ public final class ForwardedRequest extends HttpServletRequestWrapper {
                 reads -> reads.getValue() > Collections.frequency(boundHeaderNames, reads.getKey()))
             .map(Map.Entry::getKey)
             .toList();
-    return credentials.permitCachingAtCaller(filteredRequest, checkedNames, hasPrincipal, scope);
+    return credentials.permitCachingAtCaller(
+        filteredRequest,
+        super.getHeader(Credentials.SERVICE_HEADER),
+        checkedNames,
+        hasPrincipal,
+        scope);
   }
 
   private void recordHeaderRead(String name) {
@@ -122,13 +128,26 @@ public final class ForwardedRequest extends HttpServletRequestWrapper {
   @Override
   public @Nullable String getHeader(String name) {
     recordHeaderRead(name);
-    return super.getHeader(name);
+    return isLinkHeader(name) ? null : super.getHeader(name);
   }
 
   @Override
   public Enumeration<String> getHeaders(String name) {
     recordHeaderRead(name);
-    return super.getHeaders(name);
+    return isLinkHeader(name) ? Collections.emptyEnumeration() : super.getHeaders(name);
+  }
+
+  @Override
+  public Enumeration<String> getHeaderNames() {
+    List<String> names = Collections.list(super.getHeaderNames());
+    names.removeIf(ForwardedRequest::isLinkHeader);
+    return Collections.enumeration(names);
+  }
+
+  /** The application could echo or relay such a header, and so pass its authority to others. */
+  private static boolean isLinkHeader(String name) {
+    return name.equalsIgnoreCase(ApplicationBridge.CONTEXT_HEADER)
+        || name.equalsIgnoreCase(Credentials.SERVICE_HEADER);
   }
 
   @Override

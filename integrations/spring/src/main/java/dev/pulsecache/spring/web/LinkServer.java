@@ -1,5 +1,7 @@
 package dev.pulsecache.spring.web;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -46,6 +48,15 @@ public final class LinkServer implements SmartLifecycle {
     return context == null ? null : readScopes.get(context);
   }
 
+  /** Returns whether {@code token} names a forwarded read or write that is in progress. */
+  boolean isActiveToken(String token) {
+    return bridge != null && bridge.findContext(token) != null;
+  }
+
+  boolean hasOwnPrefix(String token) {
+    return bridge != null && bridge.hasOwnPrefix(token);
+  }
+
   @Override
   public void start() {
     Integer port = environment.getProperty("local.server.port", Integer.class);
@@ -59,7 +70,10 @@ public final class LinkServer implements SmartLifecycle {
     }
     bridge = node.createBridge(address);
     bridge.addEndpoints(
-        node.serviceNode, HttpService.of(node.instance.service()), this::observeRead);
+        node.serviceNode,
+        HttpService.of(node.instance.service()),
+        this::observeRead,
+        context -> requireNonNull(readScopes.get(context)).isCacheable);
     try {
       node.serviceNode.listen(node.instance.linkAddress());
     } catch (IOException e) {

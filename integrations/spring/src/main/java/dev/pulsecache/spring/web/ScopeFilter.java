@@ -13,9 +13,10 @@ import jakarta.servlet.ServletRequestEvent;
 import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 
-/** Sets the {@link ThreadState} of each request thread. It never answers a request itself. */
+/** Sets the {@link ThreadState} of each request thread. */
 public record ScopeFilter(LinkServer server) implements Filter {
   /** Runs before every filter, any of which may set a thread-local. */
   public static final class RequestListener implements ServletRequestListener {
@@ -35,7 +36,14 @@ public record ScopeFilter(LinkServer server) implements Filter {
       throws IOException, ServletException {
     var httpRequest = (HttpServletRequest) request;
     String token = httpRequest.getHeader(ApplicationBridge.CONTEXT_HEADER);
+    // Any client can send the header, so only a token of this instance identifies a service's call.
+    boolean isForwarded = token != null && server.hasOwnPrefix(token);
     TrackingScope readScope = token == null ? null : server.findScope(token);
+    if (token != null && isForwarded && !server.isActiveToken(token)) {
+      // The call has timed out. It must not continue as the request of a loopback client.
+      ((HttpServletResponse) response).setStatus(HttpServletResponse.SC_GONE);
+      return;
+    }
     TrackingScope scope = readScope == null ? new TrackingScope() : readScope;
     try {
       ThreadState.callInScope(
@@ -43,9 +51,9 @@ public record ScopeFilter(LinkServer server) implements Filter {
           () -> {
             runChain(
                 chain,
-                token == null
-                    ? request
-                    : new ForwardedRequest(httpRequest, scope, server.credentials),
+                isForwarded
+                    ? new ForwardedRequest(httpRequest, scope, server.credentials)
+                    : request,
                 response);
             return null;
           });

@@ -47,21 +47,28 @@ public final class SpringHeaders {
         HttpServletResponse.SC_OK, listEntries(headers), requestTime);
   }
 
-  /** Tells browsers and CDNs not to cache a response, since no invalidation reaches them. */
+  /**
+   * Replaces the caching headers, if there are any, by {@code no-store}, since no invalidation
+   * reaches a browser or a CDN.
+   */
   public static void prohibitDownstreamCaching(HttpServletResponse response) {
-    for (String name : List.copyOf(response.getHeaderNames())) {
-      if (CachePolicy.isCachingHeader(name)) {
-        response.setHeader(name, null);
-      }
+    List<String> names =
+        response.getHeaderNames().stream().filter(CachePolicy::isCachingHeader).toList();
+    if (!names.isEmpty()) {
+      names.forEach(name -> response.setHeader(name, null));
+      response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     }
-    response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
   }
 
+  /** Like {@link #prohibitDownstreamCaching}, for a copy of {@code entity}. */
   public static ResponseEntity<?> removeCachingHeaders(ResponseEntity<?> entity) {
     HttpHeaders headers = HttpHeaders.copyOf(entity.getHeaders());
-    entity.getHeaders().headerNames().stream()
-        .filter(CachePolicy::isCachingHeader)
-        .forEach(headers::remove);
+    List<String> names =
+        headers.headerNames().stream().filter(CachePolicy::isCachingHeader).toList();
+    if (!names.isEmpty()) {
+      names.forEach(headers::remove);
+      headers.setCacheControl("no-store");
+    }
     return ResponseEntity.status(entity.getStatusCode()).headers(headers).body(entity.getBody());
   }
 

@@ -1,0 +1,33 @@
+package dev.pulsecache.spring.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The behavior of the HTTP client that a link replaces.
+ *
+ * @param readTimeout null if the client has none
+ * @param decompressesBody whether the client decodes a response's {@code Content-Encoding}
+ */
+public record CallSettings(
+    boolean followsRedirects, @Nullable Duration readTimeout, boolean decompressesBody) {
+  public CallSettings {
+    readTimeout = readTimeout != null && readTimeout.isPositive() ? readTimeout : null;
+  }
+
+  /** Applies the read timeout of a request factory or a connector of Spring, if it has one. */
+  CallSettings withReadTimeoutOf(Object transport) {
+    Duration timeout =
+        switch (Transports.readField(transport, "readTimeout")) {
+          case Duration duration -> duration;
+          case Number timeoutMs when timeoutMs.longValue() >= 0 ->
+              Duration.ofMillis(timeoutMs.longValue());
+          case null, default -> readTimeout;
+        };
+    return new CallSettings(followsRedirects, timeout, decompressesBody);
+  }
+
+  CallSettings withDecompression(boolean isEnabled) {
+    return new CallSettings(followsRedirects, readTimeout, isEnabled);
+  }
+}
