@@ -51,7 +51,7 @@ public final class Batch {
   @CanIgnoreReturnValue
   public <V> Batch put(Key<V> key, V value) {
     byte[] encoded = JsonCodec.encodeRow(key.getTable().getCodec(), value);
-    return add(new Put(key, encoded, key.getTable().getRowType().createWriter(value)));
+    return add(new Put(key, encoded, key.getTable().getRowType().createWriter(value, encoded)));
   }
 
   @CanIgnoreReturnValue
@@ -59,15 +59,16 @@ public final class Batch {
     return add(new Put(key, null));
   }
 
-  /** Runs {@code function} on {@code key} and discards its result. */
+  /** Runs {@code function} on {@code key}, a key of its table, and discards its result. */
   @CanIgnoreReturnValue
   public <V, A> Batch update(Key<V> key, UpdateFunction<V, A, ?> function, A argument) {
+    EncodedUpdates.checkTable(function, key.getTable().getName());
     Codec<A> codec = function.argumentCodec();
     return add(
         new Apply(
             key,
             function.name(),
-            JsonCodec.encodeArgument(codec, argument),
+            EncodedUpdates.encodeArgument(codec, argument),
             EncodedUpdates.computeArgumentFingerprint(codec, argument)));
   }
 

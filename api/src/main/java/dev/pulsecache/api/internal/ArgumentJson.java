@@ -20,22 +20,34 @@ final class ArgumentJson {
   static final Set<Class<?>> OPTIONAL_TYPES =
       Set.of(Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class);
 
-  static final JsonMapper MAPPER =
-      CanonicalJson.createBuilder(new JsonFactory())
-          .annotationIntrospector(new IncludingIntrospector())
-          .build();
+  static final JsonMapper MAPPER = createMapper(JsonInclude.Include.NON_NULL);
+
+  /** Omits no field, so its output shows what a type declares. */
+  static final JsonMapper ALL_FIELDS_MAPPER = createMapper(JsonInclude.Include.ALWAYS);
 
   private ArgumentJson() {}
 
+  private static JsonMapper createMapper(JsonInclude.Include optionalInclusion) {
+    return CanonicalJson.createBuilder(new JsonFactory())
+        .annotationIntrospector(new IncludingIntrospector(optionalInclusion))
+        .build();
+  }
+
   private static final class IncludingIntrospector extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
+
+    private final JsonInclude.Include optionalInclusion;
+
+    IncludingIntrospector(JsonInclude.Include optionalInclusion) {
+      this.optionalInclusion = optionalInclusion;
+    }
 
     @Override
     public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
       return super.findPropertyInclusion(config, annotated)
           .withValueInclusion(
               OPTIONAL_TYPES.contains(annotated.getRawType())
-                  ? JsonInclude.Include.NON_NULL
+                  ? optionalInclusion
                   : JsonInclude.Include.ALWAYS);
     }
   }

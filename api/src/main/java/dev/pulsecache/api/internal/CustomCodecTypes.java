@@ -1,5 +1,7 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.pulsecache.api.Codec;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
@@ -10,6 +12,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -48,6 +51,18 @@ final class CustomCodecTypes {
     return FINGERPRINTS_BY_VALUE_CLASS.get(valueClass);
   }
 
+  /** Returns the application's classes that the type of {@code codec} or {@code value} declares. */
+  static Set<Class<?>> listClasses(Codec<?> codec, @Nullable Object value) {
+    return Stream.concat(
+            Stream.ofNullable(findTypeArgument(codec.getClass())),
+            streamClasses(value)
+                .map(CustomCodecTypes::findSealedRoot)
+                .distinct()
+                .map(CanonicalJson.MAPPER::constructType))
+        .flatMap(type -> TypeGraph.listClasses(type).stream())
+        .collect(toSet());
+  }
+
   /** Returns the objects in a collection, map or {@code Optional}, or null for any other value. */
   static @Nullable Stream<?> streamContent(Object value) {
     return switch (value) {
@@ -60,13 +75,17 @@ final class CustomCodecTypes {
 
   /** Returns the fingerprints of {@code value} or, if it is a container, of its content. */
   static Stream<Long> streamFingerprints(@Nullable Object value) {
+    return streamClasses(value).map(CustomCodecTypes::getFingerprint);
+  }
+
+  private static Stream<Class<?>> streamClasses(@Nullable Object value) {
     if (value == null) {
       return Stream.empty();
     }
     Stream<?> content = streamContent(value);
     return content == null
-        ? Stream.of(getFingerprint(value.getClass()))
-        : content.flatMap(CustomCodecTypes::streamFingerprints);
+        ? Stream.of(value.getClass())
+        : content.flatMap(CustomCodecTypes::streamClasses);
   }
 
   private static @Nullable JavaType findTypeArgument(Class<?> codecClass) {

@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import java.util.Optional;
@@ -21,6 +22,29 @@ public final class EncodedUpdates {
   public record Outcome(byte @Nullable [] value, RowStamp stamp, byte[] result) {}
 
   private EncodedUpdates() {}
+
+  /** Throws {@link TypeConflictException} unless {@code function} is declared for the table. */
+  public static void checkTable(UpdateFunction<?, ?, ?> function, String tableName) {
+    if (!function.table().getName().equals(tableName)) {
+      throw new TypeConflictException(
+          ("update function %s is declared for table %s, but the key is in table %s; declare one"
+                  + " function for each table, each with a name of its own")
+              .formatted(function.name(), function.table().getName(), tableName));
+    }
+  }
+
+  /**
+   * Encodes an argument. That may omit a field, so a mark of the type tells a store that gets no
+   * fingerprint that the caller declares the field.
+   */
+  public static <A> byte[] encodeArgument(Codec<A> codec, A argument) {
+    byte[] json = JsonCodec.encodeArgument(codec, argument);
+    return codec instanceof JsonCodec<A> own
+            && !own.isPlain()
+            && JsonTrees.startsWithStructure(json)
+        ? MissingArgumentFields.appendTypeMark(codec, json)
+        : json;
+  }
 
   /** Returns the fingerprint of the type of {@code argument}, which is the same once decoded. */
   public static <A> long computeArgumentFingerprint(Codec<A> codec, A argument) {
@@ -60,13 +84,34 @@ public final class EncodedUpdates {
             .apply(Optional.ofNullable(stored).map(rowType.getCodec()::decode), decodedArgument);
     byte[] result = function.resultCodec().encode(update.result());
     V value = update.value();
-    if (value == null) {
-      return new Outcome(null, RowStamp.NONE, result);
+    Outcome outcome =
+        value == null
+            ? new Outcome(null, RowStamp.NONE, result)
+            : replaceRow(function.table(), storedStamp, stored, value, result);
+    if (argumentFingerprint == NO_FINGERPRINT
+        && stored != null
+        && JsonCodec.findSchema(function.argumentCodec()) != null) {
+      MissingArgumentFields.checkNoValueErased(
+          function.name(), function.argumentCodec(), argument, stored, outcome.value());
     }
-    byte[] replacement = JsonCodec.encodeRow(rowType.getCodec(), value);
-    RowWriter writer = rowType.createWriter(value);
-    writer.stamp().checkType(storedStamp, function.table().getName());
-    return new Outcome(writer.mergeUnknownFields(stored, replacement), writer.stamp(), result);
+    return outcome;
+  }
+
+  private static <V> Outcome replaceRow(
+      Table<V> table, RowStamp storedStamp, byte @Nullable [] stored, V value, byte[] result) {
+    byte[] replacement = JsonCodec.encodeRow(table.getCodec(), value);
+    RowWriter writer = table.getRowType().createWriter(value, replacement);
+    writer.stamp().checkType(storedStamp, table.getName());
+    RowSchema schema = table.getRowType().findSchema(replacement);
+    if (schema != null && stored != null) {
+      if (schema.hasCustomMapping() && !writer.hasTypeOf(storedStamp)) {
+        var _ =
+            CustomFields.permitRemovals(
+                schema, table.getCodec(), stored, replacement, "the row of table " + table);
+      }
+      replacement = schema.mergeUnknownFields(stored, replacement);
+    }
+    return new Outcome(replacement, writer.stamp(), result);
   }
 
   private static <A> A decodeArgument(
@@ -78,7 +123,11 @@ public final class EncodedUpdates {
     checkFingerprint(function, computeArgumentFingerprint(codec, value), fingerprint);
     RowSchema schema = fingerprint == NO_FINGERPRINT ? JsonCodec.findSchema(codec) : null;
     if (schema != null) {
-      schema.checkNoUnknownField(argument, "the argument of update function " + function.name());
+      String description = "the argument of update function " + function.name();
+      schema.checkNoUnknownField(argument, description);
+      if (schema.hasCustomMapping()) {
+        CustomFields.checkNoIgnoredField(schema, codec, argument, description);
+      }
     }
     return value;
   }

@@ -71,6 +71,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
+  private final boolean isMapType;
   private final Map<String, Parameter> parametersByName = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
@@ -78,6 +79,7 @@ public final class JsonCodec<T> implements Codec<T> {
     var inspector = new TypeInspector(type, Set.of());
     schema = inspector.createSchema();
     hasUnlistedSubtypes = inspector.hasUnlistedSubtypes();
+    isMapType = inspector.isMapType();
     classListener = hasUnlistedSubtypes ? observed -> addObservedClass(type, observed) : _ -> {};
     plainFacts = PlainTypes.findFacts(CanonicalJson.MAPPER.constructType(type));
     JsonMapper mapper = plainFacts == null ? CanonicalJson.MAPPER : PlainJson.MAPPER;
@@ -114,8 +116,16 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /** Returns the fields that {@code codec} knows, or null if a write replaces all of its value. */
-  static @Nullable RowSchema findSchema(Codec<?> codec) {
-    return codec instanceof JsonCodec<?> json ? json.schema : null;
+  public static @Nullable RowSchema findSchema(Codec<?> codec) {
+    if (codec instanceof JsonCodec<?> json) {
+      return json.schema;
+    }
+    return codec.equals(Codec.bytes()) ? null : RowSchema.CUSTOM;
+  }
+
+  /** Returns whether the type of {@code codec} is encoded as the map that it wraps. */
+  public static boolean isMapType(Codec<?> codec) {
+    return codec instanceof JsonCodec<?> json && json.isMapType;
   }
 
   boolean isPlain() {
@@ -136,7 +146,7 @@ public final class JsonCodec<T> implements Codec<T> {
     return DECLARATIONS.get(getType().getRawClass()).fingerprint();
   }
 
-  private Set<Class<?>> getDeclaredClasses() {
+  Set<Class<?>> getDeclaredClasses() {
     return DECLARATIONS.get(getType().getRawClass()).classes();
   }
 
@@ -176,6 +186,13 @@ public final class JsonCodec<T> implements Codec<T> {
    */
   public static <A> byte[] encodeArgument(Codec<A> codec, A value) {
     return codec instanceof JsonCodec<A> json ? json.encodeArgument(value) : codec.encode(value);
+  }
+
+  /** Encodes the fields that {@link #encodeArgument} omits too, without any check. */
+  static <A> byte[] encodeAllFields(Codec<A> codec, A value) {
+    return codec instanceof JsonCodec<A> json && json.plainFacts == null
+        ? ArgumentJson.ALL_FIELDS_MAPPER.writerFor(json.getType()).writeValueAsBytes(value)
+        : codec.encode(value);
   }
 
   private byte[] encodeArgument(T value) {

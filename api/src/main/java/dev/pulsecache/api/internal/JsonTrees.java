@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -25,6 +28,39 @@ final class JsonTrees {
     try (JsonParser parser = CanonicalJson.MAPPER.createParser(json)) {
       return parser.nextToken() == null ? NULL : readValue(parser);
     }
+  }
+
+  /** Returns null unless {@code bytes} are one JSON object or array. */
+  static @Nullable Object tryParseStructure(byte[] bytes) {
+    return tryReadStructure(bytes, JsonTrees::readValue);
+  }
+
+  /** Like {@link #tryParseStructure}. {@code reader} consumes the value at the current token. */
+  static <T> @Nullable T tryReadStructure(byte[] bytes, Function<JsonParser, T> reader) {
+    if (!startsWithStructure(bytes)) {
+      return null;
+    }
+    try (JsonParser parser = CanonicalJson.MAPPER.createParser(bytes)) {
+      parser.nextToken();
+      T result = reader.apply(parser);
+      return parser.nextToken() == null ? result : null;
+    } catch (JacksonException e) {
+      return null;
+    }
+  }
+
+  static boolean startsWithStructure(byte[] bytes) {
+    for (byte character : bytes) {
+      if (!Character.isWhitespace(character)) {
+        return character == '{' || character == '[';
+      }
+    }
+    return false;
+  }
+
+  /** Returns the path of a member in the form of a JSON pointer, which here omits array indexes. */
+  static String appendName(String path, Object name) {
+    return path + "/" + name.toString().replace("~", "~0").replace("/", "~1");
   }
 
   static byte[] formatTree(Object tree) {

@@ -1,8 +1,11 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,10 +19,12 @@ import tools.jackson.core.JsonToken;
  * The JSON fields that one version of a type declares. A write changes only those: the store copies
  * every other field, which another version wrote, from the stored row into its replacement.
  *
- * <p>{@link RowMerger} does that. The fields of a custom codec or serializer are not known, so only
- * a {@link RowStamp} protects those. Immutable. See journal/row-evolution.md.
+ * <p>{@link RowMerger} does that. The fields of a custom codec or serializer are not known, so
+ * there a write that removes a field from a row with another {@link RowStamp}, or with none, is
+ * refused until {@link CustomFields} has shown that its writer reads that field. Immutable. See
+ * journal/row-evolution.md.
  */
-final class RowSchema {
+public final class RowSchema {
   /** The node index of a value with no fields to preserve, such as a scalar. */
   static final int OPAQUE = -1;
 
@@ -58,20 +63,58 @@ final class RowSchema {
     record Union(String typeProperty, Map<String, Integer> subtypes) implements Node {}
   }
 
-  private record Document(int root, List<Node> nodes) {}
+  /**
+   * @param removablePaths null if {@code nodes} describe every field; otherwise the {@link
+   *     FieldPath} hashes of the other fields that a write may remove
+   */
+  private record Document(
+      int root,
+      List<Node> nodes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<Long> removablePaths) {}
+
+  /** The schema of a custom codec. */
+  static final RowSchema CUSTOM = new RowSchema(OPAQUE, List.of(), Set.of());
 
   private final Document document;
   private final String text;
 
-  RowSchema(int rootIndex, List<Node> nodes) {
-    document = new Document(rootIndex, List.copyOf(nodes));
+  RowSchema(int rootIndex, List<Node> nodes, @Nullable Set<Long> removablePaths) {
+    document = new Document(rootIndex, List.copyOf(nodes), removablePaths);
     text = CanonicalJson.MAPPER.writeValueAsString(document);
   }
 
   /** Parses the result of {@link #toString}. */
   static RowSchema parse(String text) {
     Document document = CanonicalJson.MAPPER.readValue(text, Document.class);
-    return new RowSchema(document.root(), document.nodes());
+    return new RowSchema(document.root(), document.nodes(), document.removablePaths());
+  }
+
+  /** Returns whether a codec, serializer or deserializer of the application maps some fields. */
+  public boolean hasCustomMapping() {
+    return document.removablePaths() != null;
+  }
+
+  boolean isRemovable(long pathHash) {
+    return requireNonNull(document.removablePaths()).contains(pathHash);
+  }
+
+  int getRootIndex() {
+    return document.root();
+  }
+
+  RowSchema withRemovablePaths(Set<Long> pathHashes) {
+    Set<Long> union = new HashSet<>(requireNonNull(document.removablePaths()));
+    union.addAll(pathHashes);
+    return new RowSchema(document.root(), document.nodes(), union);
+  }
+
+  /** Throws {@link TypeConflictException} if {@code replacement} needs a permit that it lacks. */
+  void checkRemovals(byte[] stored, byte[] replacement) {
+    FieldPath removed =
+        hasCustomMapping() ? RemovedFields.findUnpermitted(this, stored, replacement) : null;
+    if (removed != null) {
+      throw TypeConflictException.createForRemoval(removed.toString());
+    }
   }
 
   /**

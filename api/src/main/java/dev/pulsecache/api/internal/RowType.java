@@ -62,17 +62,24 @@ public final class RowType<V> {
   }
 
   /**
-   * Returns the writer of a put of {@code value}. Call it after encoding the value, which adds its
+   * Returns the writer of a put of {@code value}. Its encoding, {@code encoded}, has added its
    * subtypes to the schema.
    *
    * @throws IllegalArgumentException if neither the codec nor the value shows the type
    */
-  public RowWriter createWriter(V value) {
-    RowSchema schema = JsonCodec.findSchema(codec);
+  public RowWriter createWriter(V value, byte[] encoded) {
+    RowSchema schema = findSchema(encoded);
     return new RowWriter(
         new RowStamp(version, fingerprint.orElseGet(() -> computeFingerprint(value))),
         schema == null ? null : schema.toString(),
         shape);
+  }
+
+  /** Returns null if a put of {@code encoded} replaces all of the row. */
+  public @Nullable RowSchema findSchema(byte[] encoded) {
+    return codec instanceof JsonCodec<V> || JsonTrees.startsWithStructure(encoded)
+        ? JsonCodec.findSchema(codec)
+        : null;
   }
 
   /** Returns the writer of a delete, of which only the version counts. */

@@ -36,7 +36,14 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
     if (!Arrays.equals(stored, replacement) || !stamp.equals(storedStamp)) {
       checkRow(tableName, storedStamp, stored);
     }
-    return mergeUnknownFields(stored, replacement);
+    if (schema == null) {
+      return replacement;
+    }
+    RowSchema fields = SCHEMAS.getParsed(schema);
+    if (stored != null && !hasTypeOf(storedStamp)) {
+      fields.checkRemovals(stored, replacement);
+    }
+    return fields.mergeUnknownFields(stored, replacement);
   }
 
   /** Throws {@link TypeConflictException} unless this writer may replace the stored row. */
@@ -54,9 +61,12 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
     }
   }
 
-  byte[] mergeUnknownFields(byte @Nullable [] stored, byte[] replacement) {
-    return schema == null
-        ? replacement
-        : SCHEMAS.getParsed(schema).mergeUnknownFields(stored, replacement);
+  /** Returns whether {@code storedStamp} shows that this writer's type wrote the row. */
+  boolean hasTypeOf(RowStamp storedStamp) {
+    return !stamp.equals(RowStamp.NONE) && stamp.equals(storedStamp);
+  }
+
+  public RowWriter withSchema(RowSchema newSchema) {
+    return new RowWriter(stamp, newSchema.toString(), shape);
   }
 }

@@ -22,9 +22,11 @@ import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.AbstractDeserializer;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
@@ -55,6 +57,8 @@ final class TypeInspector {
 
   private final Set<Class<?>> observedClasses;
   private boolean hasUnlistedSubtypes;
+  private boolean hasCustomMapping;
+  private boolean isMapType;
 
   /** {@code observedClasses} are the candidates for subtypes whose id is their class name. */
   TypeInspector(Class<?> rootType, Set<Class<?>> observedClasses) {
@@ -63,14 +67,16 @@ final class TypeInspector {
   }
 
   /**
-   * Returns the schema of the root type, or null if it contains no record or bean.
+   * Returns the schema of the root type, or null if it contains no record, bean or custom mapping.
    *
    * @throws IllegalArgumentException if the type is unusable
    */
   @Nullable RowSchema createSchema() {
     try {
       int rootIndex = visitType(CanonicalJson.MAPPER.constructType(rootType), null, null);
-      return rootIndex == RowSchema.OPAQUE ? null : new RowSchema(rootIndex, nodes);
+      return rootIndex == RowSchema.OPAQUE && !hasCustomMapping
+          ? null
+          : new RowSchema(rootIndex, nodes, hasCustomMapping ? Set.of() : null);
     } catch (JacksonException e) {
       throw createError(e.getOriginalMessage());
     }
@@ -81,13 +87,18 @@ final class TypeInspector {
     return hasUnlistedSubtypes;
   }
 
+  /** Implements {@link JsonCodec#isMapType}, after {@link #createSchema}. */
+  boolean isMapType() {
+    return isMapType;
+  }
+
   /** Returns the index of the type's node, or {@link RowSchema#OPAQUE}. */
   private int visitType(
       JavaType type,
       @Nullable AnnotatedMember member,
       @Nullable TypeDeserializer declaredSubtypes) {
     if (type.getValueHandler() != null) {
-      return RowSchema.OPAQUE;
+      return visitCustomMapping();
     }
     TypeDeserializer subtypes =
         declaredSubtypes != null ? declaredSubtypes : decoding.findTypeDeserializer(type);
@@ -114,7 +125,10 @@ final class TypeInspector {
           : index;
     }
     JavaType content = findContentType(type);
-    if (content == null || hasCustomDeserializer(type)) {
+    if (hasCustomDeserializer(type)) {
+      return visitCustomMapping();
+    }
+    if (content == null) {
       return RowSchema.OPAQUE;
     }
     if (type.isMapLikeType()) {
@@ -145,6 +159,11 @@ final class TypeInspector {
     return names;
   }
 
+  private int visitCustomMapping() {
+    hasCustomMapping = true;
+    return RowSchema.OPAQUE;
+  }
+
   private int visitSubtypes(JavaType type, @Nullable AnnotatedMember member, TypeDeserializer ids) {
     boolean hasProperty =
         ids.getTypeInclusion() != null && PROPERTY_INCLUSIONS.contains(ids.getTypeInclusion());
@@ -152,6 +171,8 @@ final class TypeInspector {
     Map<String, Integer> indexesById = new TreeMap<>();
     JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
     boolean isDeduced = ids.getTypeInclusion() == null || JacksonInternals.deducesType(ids);
+    // The application's resolver may select subtypes that no declaration lists.
+    hasCustomMapping |= mechanism == JsonTypeInfo.Id.CUSTOM;
     List<NamedType> subtypes =
         new ArrayList<>(
             decoding
@@ -236,11 +257,21 @@ final class TypeInspector {
     BeanDescription description = encoding.introspectBeanDescription(key.type());
     ValueSerializer<?> serializer = encoding.findValueSerializer(key.type());
     if (hasCustomSerializer(description)) {
-      return RowSchema.OPAQUE;
+      return visitCustomMapping();
     }
     AnnotatedMember valueAccessor = description.findJsonValueAccessor();
     if (valueAccessor != null) {
       JavaType valueType = valueAccessor.getType();
+      isMapType |=
+          type == rootType
+              && valueType.hasRawClass(Map.class)
+              && valueType.getKeyType().hasRawClass(String.class)
+              && !valueAccessor.hasAnnotation(JsonSerialize.class);
+      // The accessor may build its map or tree from a fixed set of fields.
+      hasCustomMapping |=
+          valueType.isContainerType()
+              || valueType.isJavaLangObject()
+              || valueType.isTypeOrSubTypeOf(JsonNode.class);
       beanIndexes.put(key, RowSchema.OPAQUE); // Ends a recursion.
       int valueIndex = visitType(valueType, valueAccessor, null);
       beanIndexes.put(key, valueIndex);
@@ -249,7 +280,7 @@ final class TypeInspector {
     if (instantiator.canCreateUsingDelegate()
         && instantiator.getDelegateCreator() instanceof AnnotatedMethod
         && !Modifier.isFinal(type.getModifiers())) {
-      // The factory may return any subclass.
+      hasCustomMapping = true; // The factory may return any subclass.
       Map<String, Integer> droppedFields = new TreeMap<>();
       listDroppedNames(key.type()).forEach(name -> droppedFields.put(name, RowSchema.OPAQUE));
       return addNode(new Node.OpenBean(droppedFields));
@@ -258,6 +289,7 @@ final class TypeInspector {
     if (!serializer.properties().hasNext() && !hasAnyGetter && hasInstanceFields(type)) {
       throw createError(type.getName() + " has fields, but no getter or public field to encode");
     }
+    hasCustomMapping |= hasAnyGetter;
     Map<String, Integer> fields = new TreeMap<>();
     Map<String, String> namesByAlias = new TreeMap<>();
     int index =
@@ -297,6 +329,7 @@ final class TypeInspector {
                   (name, child) ->
                       fields.put(unwrapped.prefix() + name + unwrapped.suffix(), child));
         } else {
+          hasCustomMapping = true;
           nodes.set(index, new Node.OpenBean(fields));
         }
       }
@@ -318,7 +351,7 @@ final class TypeInspector {
     if (ids != null && ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
       fields.putIfAbsent(ids.getPropertyName(), RowSchema.OPAQUE);
       // No node selects a subtype by a sibling, and subtypes may share the names of their fields.
-      fields.put(property.getName(), RowSchema.OPAQUE);
+      fields.put(property.getName(), visitCustomMapping());
     }
   }
 
@@ -337,6 +370,7 @@ final class TypeInspector {
             || annotations.findDeserializationConverter(config, member) != null
             || annotations.findDeserializationContentConverter(config, member) != null;
     member.annotations().forEach(annotation -> checkJacksonVersion(annotation.annotationType()));
+    hasCustomMapping |= isCustom;
     String outerLocation = location;
     location = member.getDeclaringClass().getSimpleName() + "." + property.getName();
     fields.put(

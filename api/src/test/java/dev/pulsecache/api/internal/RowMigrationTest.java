@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.internal.UnstampedRowTest.Offer;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,6 +24,9 @@ class RowMigrationTest {
 
   @JsonIgnoreProperties(value = "tax", ignoreUnknown = true)
   record Tip(int cents) implements Charge {}
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Deposit(int cents) implements Charge {}
 
   record Invoice(
       @JsonTypeInfo(
@@ -41,6 +45,15 @@ class RowMigrationTest {
 
     assertThat(changeRow(Invoice[].class, stored, row -> row))
         .isEqualTo("[{'charge':{'cents':1},'t':'Fee'},{'charge':{'cents':1},'t':'Tip'}]");
+  }
+
+  @Test
+  void refusesToDropFieldThatOnlyAnotherSubtypeHasRemoved() {
+    String stored = List.of(formatInvoice("Fee"), formatInvoice("Deposit")).toString();
+
+    assertThatThrownBy(() -> changeRow(Invoice[].class, stored, row -> row))
+        .isInstanceOf(TypeConflictException.class)
+        .hasMessageContaining("/charge/tax");
   }
 
   record Shoe(SortedSet<Integer> sizes, List<Integer> ranks) {}
@@ -108,5 +121,37 @@ class RowMigrationTest {
             "0",
             (row, _) -> change.apply(row))
         .replace('"', '\'');
+  }
+
+  record Promotion(List<Offer> current, List<Offer> pending) {}
+
+  private static final String PROMOTION =
+      "{'current':[{'price':{'cents':1}}],'pending':[{'price':{'cents':2,'x':7}}]}";
+
+  @Test
+  void refusesToMoveRecordWithUnknownCustomFieldOverAnotherOne() {
+    UnaryOperator<Promotion> move = row -> new Promotion(row.pending, List.of());
+
+    assertThatThrownBy(() -> changeRow(Promotion.class, PROMOTION, move))
+        .hasMessageContaining("/pending/price/x");
+    assertThat(changeRow(Promotion.class, PROMOTION.replace(",'x':7", ""), move))
+        .isEqualTo("{'current':[{'price':{'cents':2}}],'pending':[]}");
+  }
+
+  @Test
+  void removesRecordWithUnknownCustomFieldIfNoneOfItsTypeRemains() {
+    assertThat(changeRow(Promotion.class, PROMOTION, _ -> new Promotion(List.of(), List.of())))
+        .isEqualTo("{'current':[],'pending':[]}");
+  }
+
+  record Listing(@JsonAlias("old") Offer offer) {}
+
+  @Test
+  void refusesToLoseFieldOfCustomValueBeneathAlias() {
+    assertThatThrownBy(
+            () -> changeRow(Listing.class, "{'old':{'price':{'cents':2,'x':7}}}", row -> row))
+        .hasMessageContaining("/old/price/x");
+    assertThat(changeRow(Listing.class, "{'old':{'price':{'cents':2}}}", row -> row))
+        .isEqualTo("{'offer':{'price':{'cents':2}}}");
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.pulsecache.api.Batch;
@@ -118,7 +119,7 @@ class RowStampTest {
 
   record OldCustomer(@JsonAlias("address") OldAddress home) {}
 
-  record Customer(Address address) {}
+  record Customer(@JsonAlias("home") Address address) {}
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface OldLine {
@@ -148,7 +149,7 @@ class RowStampTest {
 
   record OldPromotion(@JsonAlias("offers") List<ParsedOffer> current) {}
 
-  record Promotion(List<Offer> offers) {}
+  record Promotion(@JsonAlias("current") List<Offer> offers) {}
 
   record Weights<T>(List<Optional<T>> kilograms) {}
 
@@ -187,6 +188,27 @@ class RowStampTest {
     }
   }
 
+  /** The older type has a custom mapping, which drops a JSON field of the newer one. */
+  static Stream<Change> listChangesOfCustomJson() {
+    var price = new Price(100, 30);
+    return Stream.of(
+        Change.ofJson(new ParsedOffer(new ParsedPrice(200)), new Offer(price)),
+        Change.ofJson(new OldPurchase(new OldLine.Food()), new Purchase(new Line.Food("ripe"))),
+        Change.ofJson(
+            new OldPromotion(List.of(new ParsedOffer(new ParsedPrice(200)))),
+            new Promotion(List.of(new Offer(price)))),
+        Change.ofCustom(new OldLine.Food(), new Line.Food("ripe")),
+        Change.ofCustom(new OldCustomer(new OldAddress("a")), new Customer(new Address("a", 17))));
+  }
+
+  /** The older type moves an element that has a field of the newer one, and adds another. */
+  static Change createMoveOfElement() {
+    return Change.ofCustom(
+        new OldBasket(
+            List.of(new OldLine.Gift("a"), new OldLine.Gift("c")), List.of(new OldLine.Food())),
+        new Basket(List.of(new Line.Gift("a"), new Line.Food("ripe")), List.of()));
+  }
+
   static Stream<Change> listChanges() {
     var price = new Price(100, 30);
     return Stream.of(
@@ -200,20 +222,10 @@ class RowStampTest {
         Change.ofJson(new PriceMap(Map.of("cents", 200)), price),
         Change.ofJson(new MapOffer(Map.of("cents", 200)), new Offer(price)),
         Change.ofJson(new Offer(price), new MapOffer(Map.of("cents", 200, "tax", 1))),
-        Change.ofJson(new ParsedOffer(new ParsedPrice(200)), new Offer(price)),
-        Change.ofCustom(new OldCustomer(new OldAddress("a")), new Customer(new Address("a", 17))),
-        Change.ofCustom(
-            new OldBasket(
-                List.of(new OldLine.Gift("a"), new OldLine.Gift("c")), List.of(new OldLine.Food())),
-            new Basket(List.of(new Line.Gift("a"), new Line.Food("ripe")), List.of())),
-        Change.ofJson(new OldPurchase(new OldLine.Food()), new Purchase(new Line.Food("ripe"))),
-        Change.ofJson(
-            new OldPromotion(List.of(new ParsedOffer(new ParsedPrice(200)))),
-            new Promotion(List.of(new Offer(price)))),
-        Change.ofCustom(new OldLine.Food(), new Line.Food("ripe")),
         Change.ofJson(
             new IntParcel(new Weights<>(List.of(Optional.of(1)))),
             new DoubleParcel(new Weights<>(List.of(Optional.empty(), Optional.of(1.5))))),
+        createMoveOfElement(),
         Change.ofJson(price, new NullablePrice(100, null)),
         Change.ofCustom(price, new NullablePrice(100, null)),
         Change.ofJson(1, 1L << 40),
@@ -226,13 +238,26 @@ class RowStampTest {
   private byte @Nullable [] stored;
   private RowStamp storedStamp = RowStamp.NONE;
 
-  private <V> void putRow(Writer<V> writer) {
+  <V> void putRow(Writer<V> writer) {
     applyPut(new Batch().put(writer.table().getKey(1), writer.value()));
   }
 
   private void applyPut(Batch batch) {
     var put = (Batch.Put) batch.getOperations().getFirst();
-    stored = put.writer().replaceValue("rows", storedStamp, stored, put.value());
+    try {
+      stored = put.writer().replaceValue("rows", storedStamp, stored, put.value());
+    } catch (TypeConflictException e) {
+      if (!TypeConflictException.isRemovalMessage(e.getMessage())) {
+        throw e;
+      }
+      // The store's client retries in this way.
+      Codec<?> codec = put.key().getTable().getCodec();
+      RowSchema permits =
+          CustomFields.permitRemovals(
+              JsonCodec.findSchema(codec), codec, stored, put.value(), "the row of table rows");
+      stored =
+          put.writer().withSchema(permits).replaceValue("rows", storedStamp, stored, put.value());
+    }
     storedStamp = stored == null ? RowStamp.NONE : put.writer().stamp();
   }
 
@@ -247,7 +272,7 @@ class RowStampTest {
     storedStamp = outcome.stamp();
   }
 
-  private void assertRefused(Writer<?> writer, String message) {
+  void assertRefused(Writer<?> writer, String message) {
     for (ThrowingCallable write :
         List.<ThrowingCallable>of(() -> putRow(writer), () -> updateRow(writer))) {
       assertThatThrownBy(write)
@@ -257,7 +282,7 @@ class RowStampTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listChanges")
+  @MethodSource({"listChanges", "listChangesOfCustomJson"})
   void refusesOlderTypeWithTheSameVersion(Change change) {
     putRow(change.newer());
     updateRow(change.newer());
@@ -281,14 +306,45 @@ class RowStampTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listChanges")
-  void anyTypeReplacesRowWithoutStamp(Change change) {
+  @MethodSource({"listChanges", "listChangesOfCustomJson"})
+  void newerTypeReplacesRowWithoutStamp(Change change) {
     putRow(change.older());
     storedStamp = RowStamp.NONE;
 
     putRow(change.newer());
 
     assertRefused(change.older(), "withVersion(2)");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangesOfCustomJson")
+  void refusesCustomMappingThatDropsFieldOfRowWithoutStamp(Change change) {
+    putRow(change.newer());
+    storedStamp = RowStamp.NONE;
+
+    assertRefused(change.older(), "does not read and would lose");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangesOfCustomJson")
+  void refusesRollbackOfCustomMappingThatDropsField(Change change) {
+    putRow(change.older());
+    putRow(change.newer().withVersion(2));
+    assertRefused(change.older(), "has version 2, and this writer has version 1");
+
+    assertRefused(change.older().withVersion(3), "@JsonIgnoreProperties");
+  }
+
+  @JsonIgnoreProperties("zip")
+  record ReducedAddress(String city) {}
+
+  @Test
+  void customCodecDropsFieldThatItsTypeListsAsRemoved() {
+    putRow(createCustomWriter(new Address("a", 17)));
+
+    putRow(createCustomWriter(new ReducedAddress("b")).withVersion(2));
+
+    assertThat(stored).asString(UTF_8).isEqualTo("{\"city\":\"b\"}");
   }
 
   @Test
@@ -402,6 +458,11 @@ class RowStampTest {
   }
 
   private static <V> long getFingerprint(Writer<V> writer) {
-    return writer.table().getRowType().createWriter(writer.value()).stamp().fingerprint();
+    return writer
+        .table()
+        .getRowType()
+        .createWriter(writer.value(), new byte[0])
+        .stamp()
+        .fingerprint();
   }
 }

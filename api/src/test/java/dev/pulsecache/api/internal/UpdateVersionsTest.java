@@ -122,6 +122,15 @@ class UpdateVersionsTest {
   }
 
   @Test
+  void refusesKeyOfAnotherTable() {
+    var function = createFunction(PRODUCTS, Codec.json(Long.class), (row, _) -> row);
+
+    assertThatThrownBy(
+            () -> new Batch().update(Table.of("offers", Product.class).getKey(1), function, 1L))
+        .hasMessageContainingAll("change", "table products", "table offers");
+  }
+
+  @Test
   void fingerprintCoversOpenSubtypeOfArgument() {
     Codec<Open> codec = Codec.json(Open.class);
 

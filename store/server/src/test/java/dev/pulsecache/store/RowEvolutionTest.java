@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,122 @@ final class RowEvolutionTest {
           store.commit(new Batch().delete(oldKey).put(oldKey, new OldUser(6)));
           assertThat(store.get(newKey)).hasValue(new NewUser(6, "none"));
         });
+  }
+
+  @Test
+  void rolledBackCustomCodecCannotEraseNewField() {
+    Key<OldUser> oldKey =
+        Table.of("users", new WrappedCodec<>(OLD_USERS.getCodec())).withVersion(3).getKey("back");
+    Key<NewUser> newKey = NEW_USERS.withVersion(2).getKey("back");
+    runWithStore(
+        store -> {
+          store.put(newKey, new NewUser(1, "a"));
+          assertRefused(() -> store.put(oldKey, new OldUser(2)), "/email");
+          var _ = store.get(oldKey);
+          assertRefused(() -> store.delete(oldKey), "/email");
+          assertThat(store.get(newKey)).hasValue(new NewUser(1, "a"));
+        });
+  }
+
+  @Test
+  void higherVersionOfCustomCodecRemovesMapEntries() {
+    Table<Prices> table = Table.of("prices", new WrappedCodec<>(Codec.json(Prices.class)));
+    var empty = new Prices(Map.of());
+    runWithStore(
+        store -> {
+          store.put(table.getKey("raised"), new Prices(Map.of(Currency.getInstance("USD"), 1)));
+          store.put(table.withVersion(2).getKey("raised"), empty);
+          assertThat(store.get(table.getKey("raised"))).hasValue(empty);
+        });
+  }
+
+  record ArchivedUser(OldUser user) {}
+
+  @Test
+  void refusesMoveThatDropsNewField() {
+    Table<OldUser> users = Table.of("members", OldUser.class).withPartitionParts(0);
+    Key<OldUser> source = users.getKey(1);
+    Key<NewUser> newKey = Table.of("members", NewUser.class).withPartitionParts(0).getKey(1);
+    runWithStore(store -> store.put(newKey, new NewUser(1, "a")));
+    List<BiConsumer<StoreWriter, OldUser>> moves =
+        List.of(
+            (store, user) -> store.commit(new Batch().put(users.getKey(2), user).delete(source)),
+            (store, user) -> store.commit(new Batch().delete(source).put(users.getKey(2), user)),
+            (store, user) -> store.commit(new Batch().delete(source).put(source, user)),
+            (store, user) -> {
+              store.put(Table.of("archive", ArchivedUser.class).getKey(1), new ArchivedUser(user));
+              store.delete(source);
+            });
+
+    for (BiConsumer<StoreWriter, OldUser> move : moves) {
+      runWithStore(
+          store ->
+              assertRefused(() -> move.accept(store, store.get(source).orElseThrow()), "email"));
+      runWithStore(
+          store -> {
+            OldUser user = store.scan(users.getKey()).getFirst().value();
+            assertRefused(() -> move.accept(store, user), "email");
+            assertThat(store.get(newKey)).hasValue(new NewUser(1, "a"));
+          });
+    }
+  }
+
+  @Test
+  void putAfterDeleteKeepsNewField() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("first"), new NewUser(1, "a"));
+          store.put(NEW_USERS.getKey("second"), new NewUser(2, "b"));
+          OldUser first = store.get(OLD_USERS.getKey("first")).orElseThrow();
+          OldUser second = store.get(OLD_USERS.getKey("second")).orElseThrow();
+          store.delete(OLD_USERS.getKey("first"));
+          store.delete(OLD_USERS.getKey("second"));
+          store.put(OLD_USERS.getKey("unrelated"), new OldUser(7));
+          store.put(OLD_USERS.getKey("moved"), first);
+          store.put(OLD_USERS.getKey("second"), new OldUser(second.visits() + 1));
+
+          assertThat(store.get(NEW_USERS.getKey("unrelated"))).hasValue(new NewUser(7, "none"));
+          assertThat(store.get(NEW_USERS.getKey("moved"))).hasValue(new NewUser(1, "a"));
+          assertThat(store.get(NEW_USERS.getKey("second"))).hasValue(new NewUser(3, "b"));
+        });
+  }
+
+  @Test
+  void oldVersionReadsChangesAndDeletesRowThatItDoesNotMove() {
+    Key<OldUser> key = OLD_USERS.getKey("deleted");
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("deleted"), new NewUser(1, "a"));
+          int visits = store.get(key).orElseThrow().visits();
+          store.put(key, new OldUser(visits + 1));
+          store.put(Table.of("carts", Cart.class).getKey("deleted"), new Cart(List.of()));
+          store.delete(key);
+          assertThat(store.get(key)).isEmpty();
+        });
+  }
+
+  @Test
+  void storeRefusesFunctionThatItDeclaresForAnotherTable() {
+    Table<OldUser> guests = Table.of("guests", OldUser.class);
+    var function =
+        UpdateFunction.of(
+            ADD_VISITS.name(), guests, OldUser.class, Integer.class, ADD_VISITS.body());
+    runWithStore(
+        store -> {
+          store.put(guests.getKey(1), new OldUser(1));
+          assertRefused(
+              () -> store.update(guests.getKey(1), function, new OldUser(1)),
+              "declared for table users, but the key is in table guests");
+          assertThat(store.get(guests.getKey(1))).hasValue(new OldUser(1));
+        });
+  }
+
+  private static void assertRefused(ThrowingCallable write, String message) {
+    assertThatThrownBy(write)
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            e -> assertThat(e.getKind()).isEqualTo(ServiceException.Kind.UNAVAILABLE))
+        .hasMessageContaining(message);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.ServiceException;
@@ -16,6 +17,7 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.store.RowEvolutionTest.WrappedCodec;
 import dev.pulsecache.store.backup.BackupManifest;
 import dev.pulsecache.store.client.KeyValue;
 import java.nio.file.Path;
@@ -176,6 +178,44 @@ final class RowStampTest extends StoreScenario {
     runWithStore(store -> store.put(OLD_OFFERS.getKey(1), OLD_OFFER));
     runWithStore(store -> store.put(OFFERS.getKey(1), OFFER));
     assertRefused(store -> store.put(OLD_OFFERS.getKey(1), OLD_OFFER), "has version 2");
+  }
+
+  @Test
+  void rowsWithoutStampsKeepFieldsThatTheWriterCannotSee() throws Exception {
+    record OldPrice(int cents) {}
+    Table<Price> prices = Table.of("prices", new WrappedCodec<>(Codec.json(Price.class)));
+    Table<OldPrice> oldPrices = Table.of("prices", new WrappedCodec<>(Codec.json(OldPrice.class)));
+    var setPrice =
+        UpdateFunction.of(
+            "set_price",
+            prices,
+            Price.class,
+            Boolean.class,
+            (_, price) -> new Update<>(price, true));
+    var setOldPrice =
+        UpdateFunction.of(
+            "set_price",
+            oldPrices,
+            OldPrice.class,
+            Boolean.class,
+            (_, price) -> new Update<>(price, true));
+    ReleasedStoreTest.extractStore("b98583b", directory);
+    cluster =
+        new StoreCluster(
+            directory,
+            2,
+            Map.of("app", 2),
+            Map.of(),
+            registry -> registry.addUpdateFunction(setPrice));
+    runWithStore(store -> store.put(prices.getKey(1), OFFER.price()));
+
+    assertRefused(store -> store.put(oldPrices.getKey(1), new OldPrice(1)), "/discount");
+    assertRefused(
+        store -> store.update(oldPrices.getKey(1), setOldPrice, new OldPrice(1)), "/discount");
+    finalizeUpgrade();
+    assertRefused(store -> store.put(oldPrices.getKey(1), new OldPrice(1)), "/discount");
+
+    runWithStore(store -> assertThat(store.get(prices.getKey(1))).hasValue(OFFER.price()));
   }
 
   @Test

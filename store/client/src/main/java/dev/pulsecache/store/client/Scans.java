@@ -1,19 +1,17 @@
 package dev.pulsecache.store.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.api.InvalidRequestException;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Page;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
-import dev.pulsecache.api.Table;
 import dev.pulsecache.protocol.origin.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -51,7 +49,11 @@ final class Scans {
     return new ScanRequest(range, scan.limit(), scan.isDescending());
   }
 
-  static <V> Page<V> mergeAnswers(Key<V> prefix, ScanRequest request, List<ScanAnswer> answers) {
+  static <V> Page<V> mergeAnswers(
+      Key<V> prefix,
+      ScanRequest request,
+      List<ScanAnswer> answers,
+      Function<KeyValue, Row<V>> rowDecoder) {
     Comparator<KeyValue> ascending = Comparator.comparing(KeyValue::key, Arrays::compareUnsigned);
     Comparator<KeyValue> order = request.isDescending() ? ascending.reversed() : ascending;
     // Beyond the first row at which any shard stopped, that shard's rows are unknown.
@@ -70,13 +72,8 @@ final class Scans {
     boolean hasMore = lastKnown != null || rows.size() > request.limit();
     rows = rows.subList(0, Math.min(rows.size(), request.limit()));
     return new Page<>(
-        rows.stream().map(row -> decodeRow(prefix.getTable(), row)).toList(),
+        rows.stream().map(rowDecoder).toList(),
         hasMore ? encodeCursor(prefix.toBytes(), rows.getLast().key()) : null);
-  }
-
-  private static <V> Row<V> decodeRow(Table<V> table, KeyValue row) {
-    return new Row<>(
-        Key.decode(table, row.key()), table.getCodec().decode(requireNonNull(row.value())));
   }
 
   private static byte[] encodeBound(Scan<?> scan, Key<?> bound) {

@@ -1,5 +1,7 @@
 package dev.pulsecache.store.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
@@ -11,6 +13,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
@@ -27,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
   final StoreClient client;
+  final RowReads reads = new RowReads();
   private final CallScope scope;
   private final WriteSequencer sequencer;
 
@@ -38,7 +42,12 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
-    return startGet(key, new ValueDecoder<>(key.getTable().getCodec()));
+    Codec<V> codec = key.getTable().getCodec();
+    return startGet(
+        key,
+        scope.allowsWrites() && JsonCodec.findSchema(codec) != null
+            ? new RecordingDecoder<>(key, reads)
+            : new ValueDecoder<>(codec));
   }
 
   private <V> CallFuture<Optional<V>> startGet(Key<?> key, ResponseDecoder<Optional<V>> decoder) {
@@ -89,7 +98,9 @@ final class ScopedStore implements StoreWriter {
     var isCharged = new AtomicBoolean();
     return () -> {
       List<ScanAnswer> shardAnswers = answers.join();
-      Page<V> page = Scans.mergeAnswers(prefix, request, shardAnswers);
+      Page<V> page =
+          Scans.mergeAnswers(
+              prefix, request, shardAnswers, row -> decodeRow(prefix.getTable(), row));
       if (!isCharged.get()) {
         scope
             .getMemory()
@@ -98,6 +109,15 @@ final class ScopedStore implements StoreWriter {
       isCharged.set(true);
       return page;
     };
+  }
+
+  private <V> Row<V> decodeRow(Table<V> table, KeyValue stored) {
+    byte[] bytes = requireNonNull(stored.value());
+    var row = new Row<>(Key.decode(table, stored.key()), table.getCodec().decode(bytes));
+    if (scope.allowsWrites()) {
+      reads.recordRow(row.key(), bytes, row.value());
+    }
+    return row;
   }
 
   /**
@@ -135,7 +155,8 @@ final class ScopedStore implements StoreWriter {
   @Override
   public <V, A, R> CallFuture<R> updateAsync(
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
-    List<Batch.Operation> operations = new Batch().update(key, function, argument).getOperations();
+    List<Batch.Operation> operations =
+        reads.protectUnseenFields(new Batch().update(key, function, argument).getOperations());
     List<WriteOperation> encoded = List.of(encodeOperation(operations.getFirst()));
     return sequencer.startWrite(
         operations, () -> startWrite(key, encoded, Map.of(), function.resultCodec()::decode), null);
@@ -143,11 +164,11 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public CallFuture<Boolean> commitAsync(Batch batch) {
-    List<Batch.Operation> operations = batch.getOperations();
+    List<Batch.Operation> operations = reads.protectUnseenFields(batch.getOperations());
     if (operations.isEmpty()) {
       return () -> true;
     }
-    if (operations.stream().noneMatch(ValueExpectations::expectsValue)) {
+    if (operations.stream().noneMatch(RetriedCommit::mayCauseRetry)) {
       return sequencer.startWrite(operations, () -> sendCommit(operations), null);
     }
     var commit = new RetriedCommit(this, operations);
@@ -234,6 +255,22 @@ final class ScopedStore implements StoreWriter {
     @Override
     public boolean isShareable(Optional<V> value) {
       return value.map(codec::isShareable).orElse(true);
+    }
+  }
+
+  /** Shares no value, because each run must compare the row's bytes with what it decodes. */
+  private record RecordingDecoder<V>(Key<V> key, RowReads reads)
+      implements ResponseDecoder<Optional<V>> {
+    @Override
+    public Optional<V> decode(byte[] body) {
+      V value = key.getTable().getCodec().decode(body);
+      reads.recordRow(key, body, value);
+      return Optional.of(value);
+    }
+
+    @Override
+    public Optional<V> decodeNotFound(byte[] body) {
+      return Optional.empty();
     }
   }
 

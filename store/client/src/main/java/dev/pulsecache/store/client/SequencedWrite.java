@@ -93,6 +93,13 @@ final class SequencedWrite<R> {
         isPrepared = false;
         startReads(commit.handleReply(attempt));
         outcome = isReading() ? null : attempt;
+        if (isReading() && commit.wasRefused()) {
+          scope.discardCall(attempt);
+          attempt =
+              () -> {
+                throw new IllegalStateException("the refused attempt was discarded");
+              };
+        }
       } else if (commit.prepareRetry(takeRows())) {
         sendAttempt();
       } else {

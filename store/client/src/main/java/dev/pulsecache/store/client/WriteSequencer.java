@@ -86,7 +86,8 @@ final class WriteSequencer {
     scope.checkOpen();
     Map<Key<?>, Access> accesses = new HashMap<>();
     for (Batch.Operation operation : operations) {
-      boolean testsRow = operation instanceof Batch.Expect;
+      boolean testsRow =
+          operation instanceof Batch.Expect || RetriedCommit.mayCauseRetry(operation);
       accesses.merge(
           operation.key(), new Access(operation.getClass(), testsRow), Access::combineWith);
     }

@@ -137,6 +137,7 @@ public final class BatchEvaluator {
               "update function %s is not registered; see Registry.addUpdateFunction"
                   .formatted(apply.functionName()));
         }
+        EncodedUpdates.checkTable(function, Key.decodeTableName(row.key()));
         Table<?> table = function.table();
         if (!keepsStamps && table.getVersion() > RowStamp.FIRST_VERSION) {
           return WriteReply.createError(

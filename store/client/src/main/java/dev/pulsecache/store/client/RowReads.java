@@ -1,0 +1,138 @@
+package dev.pulsecache.store.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.PartialRow;
+import dev.pulsecache.api.internal.RowWriter;
+import dev.pulsecache.api.internal.TypeConflictException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * What one run of a write handler has seen of the rows that it read. Thread-safe.
+ *
+ * <p>A handler moves a row by a get, a put and a delete, and the store sees no relation between
+ * them. If the row has fields of another version, the copy lacks them. So the delete of such a row
+ * is refused if the run puts a row that can contain its value. If the delete comes first, a later
+ * put of the same key or the same value gets those fields.
+ */
+final class RowReads {
+  /** The keys of the {@linkplain JsonCodec#isMapType map types}. */
+  private final Set<Key<?>> mapKeys = new HashSet<>();
+
+  private final Map<Key<?>, PartialRow> partialRows = new HashMap<>();
+
+  /** The keys that the run has written a value to since it read the first partial row. */
+  private final Map<Table<?>, Set<Key<?>>> writtenKeysByTable = new HashMap<>();
+
+  private final Map<Key<?>, PartialRow> deletedRowsByKey = new HashMap<>();
+  private final Map<ByteBuffer, Queue<Key<?>>> deletedKeysByValue = new HashMap<>();
+
+  /** Records that {@code value} was decoded from {@code stored}, the row of {@code key}. */
+  <V> void recordRow(Key<V> key, byte[] stored, V value) {
+    recordKey(key);
+    PartialRow row = PartialRow.findPartialRow(key.getTable(), stored, value);
+    if (row != null) {
+      synchronized (this) {
+        partialRows.put(key, row);
+      }
+    }
+  }
+
+  synchronized void recordKey(Key<?> key) {
+    if (JsonCodec.isMapType(key.getTable().getCodec())) {
+      mapKeys.add(key);
+    }
+  }
+
+  /** Valid only for the key of a map type. */
+  synchronized boolean hasRead(Key<?> key) {
+    return mapKeys.contains(key);
+  }
+
+  /**
+   * Returns the operations to send in place of the batch {@code operations}.
+   *
+   * @throws ServiceException if the batch could complete a move that loses a field
+   */
+  synchronized List<Batch.Operation> protectUnseenFields(List<Batch.Operation> operations) {
+    if (partialRows.isEmpty()) {
+      return operations;
+    }
+    Set<Key<?>> deletedKeys = new HashSet<>();
+    Set<Key<?>> recreatedKeys = new HashSet<>();
+    for (Batch.Operation operation : operations) {
+      Key<?> key = operation.key();
+      if (operation instanceof Batch.Put put && put.value() == null) {
+        deletedKeys.add(key);
+      } else if (!(operation instanceof Batch.Expect)) {
+        writtenKeysByTable.computeIfAbsent(key.getTable(), _ -> new HashSet<>()).add(key);
+        if (deletedKeys.contains(key)) {
+          recreatedKeys.add(key);
+        }
+      }
+    }
+    deletedKeys.retainAll(partialRows.keySet());
+    deletedKeys.forEach(key -> checkDelete(key, recreatedKeys.contains(key)));
+    List<Batch.Operation> completed = operations.stream().map(this::restoreFields).toList();
+    deletedKeys.forEach(this::recordDelete);
+    return completed;
+  }
+
+  private void checkDelete(Key<?> key, boolean isRecreated) {
+    PartialRow row = requireNonNull(partialRows.get(key));
+    boolean mayBeCopied =
+        writtenKeysByTable.entrySet().stream()
+            .anyMatch(
+                written ->
+                    row.fitsInto(written.getKey()) && !written.getValue().equals(Set.of(key)));
+    if (isRecreated || mayBeCopied || !row.canCopyFields()) {
+      try {
+        row.checkCopyIsComplete();
+      } catch (TypeConflictException e) {
+        throw new ServiceException(
+            ServiceException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private void recordDelete(Key<?> key) {
+    PartialRow row = requireNonNull(partialRows.get(key));
+    byte[] declared = row.canCopyFields() ? row.encodeDeclaredFields() : null;
+    if (declared != null) {
+      deletedRowsByKey.put(key, row);
+      // Of two rows with equal declared fields, the first put takes the first one.
+      deletedKeysByValue
+          .computeIfAbsent(ByteBuffer.wrap(declared), _ -> new ArrayDeque<>())
+          .add(key);
+    }
+  }
+
+  private Batch.Operation restoreFields(Batch.Operation operation) {
+    if (deletedRowsByKey.isEmpty()
+        || !(operation instanceof Batch.Put(Key<?> key, byte[] value, RowWriter writer))
+        || value == null) {
+      return operation;
+    }
+    PartialRow row = deletedRowsByKey.remove(key);
+    Queue<Key<?>> sources =
+        deletedKeysByValue.getOrDefault(ByteBuffer.wrap(value), new ArrayDeque<>());
+    while (row == null && !sources.isEmpty()) {
+      row = deletedRowsByKey.remove(sources.remove());
+    }
+    return row == null || !row.fitsInto(key.getTable())
+        ? operation
+        : new Batch.Put(key, row.mergeInto(value), writer);
+  }
+}
