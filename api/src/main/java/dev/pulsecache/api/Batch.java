@@ -30,12 +30,17 @@ public final class Batch {
     }
   }
 
-  /** Runs an update function on the row. */
-  public record Apply(Key<?> key, String functionName, byte[] argument, long argumentFingerprint)
+  /** Runs an update function, which is declared for {@code functionTableName}, on the row. */
+  public record Apply(
+      Key<?> key,
+      String functionName,
+      byte[] argument,
+      long argumentFingerprint,
+      String functionTableName)
       implements Operation {
     /** Creates an update that describes no type. */
     public Apply(Key<?> key, String functionName, byte[] argument) {
-      this(key, functionName, argument, EncodedUpdates.NO_FINGERPRINT);
+      this(key, functionName, argument, EncodedUpdates.NO_FINGERPRINT, key.getTable().getName());
     }
   }
 
@@ -59,17 +64,18 @@ public final class Batch {
     return add(new Put(key, null));
   }
 
-  /** Runs {@code function} on {@code key}, a key of its table, and discards its result. */
+  /** Runs {@code function} on {@code key} and discards its result. */
   @CanIgnoreReturnValue
   public <V, A> Batch update(Key<V> key, UpdateFunction<V, A, ?> function, A argument) {
-    EncodedUpdates.checkTable(function, key.getTable().getName());
+    EncodedUpdates.checkRowType(function, key.getTable());
     Codec<A> codec = function.argumentCodec();
     return add(
         new Apply(
             key,
             function.name(),
             EncodedUpdates.encodeArgument(codec, argument),
-            EncodedUpdates.computeArgumentFingerprint(codec, argument)));
+            EncodedUpdates.computeArgumentFingerprint(codec, argument),
+            function.table().getName()));
   }
 
   public List<Operation> getOperations() {

@@ -13,4 +13,9 @@ enum BytesCodec implements Codec<byte[]> {
   public byte[] decode(byte[] bytes) {
     return bytes.clone();
   }
+
+  @Override
+  public boolean preservesValues() {
+    return true;
+  }
 }

@@ -37,6 +37,14 @@ public interface Codec<T> {
    */
   T decode(byte[] bytes);
 
+  /**
+   * Returns whether {@link #encode} is known to refuse any value that would not decode to itself.
+   * Otherwise each row, request and argument is decoded and compared before it is sent.
+   */
+  default boolean preservesValues() {
+    return false;
+  }
+
   /** Returns whether every decoded value is deeply immutable. */
   default boolean isImmutable() {
     return false;

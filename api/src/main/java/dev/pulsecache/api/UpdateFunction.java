@@ -2,6 +2,7 @@ package dev.pulsecache.api;
 
 import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RecordPatches;
 import dev.pulsecache.api.internal.RowStamp;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -22,9 +23,13 @@ public record UpdateFunction<V, A, R>(
     Codec<R> resultCodec,
     BiFunction<Optional<V>, A, Update<V, R>> body) {
 
-  /** Throws {@link IllegalArgumentException} if a field of the argument is not encoded. */
+  /**
+   * Throws {@link IllegalArgumentException} if a field of the argument is not encoded, or if {@code
+   * body} uses a record as a patch.
+   */
   public UpdateFunction {
     JsonCodec.checkStateIsEncoded(argumentCodec);
+    RecordPatches.checkHandler(argumentCodec, body);
   }
 
   /** Returns a function whose argument and result use {@link Codec#json}. */

@@ -63,6 +63,7 @@ final class CanonicalJson {
   static JsonMapper.Builder createBuilder(JsonFactory factory) {
     SimpleModule module = new SimpleModule("pulse-canonical-json");
     module.setSerializerModifier(new CollectionSorter());
+    module.setDeserializerModifier(new Singletons());
     module.setDeserializers(new UnmodifiableDeserializers());
     return JsonMapper.builder(new BoundedJsonFactory(factory))
         .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)

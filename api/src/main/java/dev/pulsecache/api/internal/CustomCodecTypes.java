@@ -88,7 +88,7 @@ final class CustomCodecTypes {
         : content.flatMap(CustomCodecTypes::streamClasses);
   }
 
-  private static @Nullable JavaType findTypeArgument(Class<?> codecClass) {
+  static @Nullable JavaType findTypeArgument(Class<?> codecClass) {
     // Jackson would replace a variable by its bound.
     if (Stream.concat(
             Stream.ofNullable(codecClass.getGenericSuperclass()),

@@ -23,13 +23,29 @@ public final class EncodedUpdates {
 
   private EncodedUpdates() {}
 
-  /** Throws {@link TypeConflictException} unless {@code function} is declared for the table. */
-  public static void checkTable(UpdateFunction<?, ?, ?> function, String tableName) {
-    if (!function.table().getName().equals(tableName)) {
+  /** Throws {@link IllegalArgumentException} unless the rows of {@code table} suit the function. */
+  public static void checkRowType(UpdateFunction<?, ?, ?> function, Table<?> table) {
+    Table<?> own = function.table();
+    if (!own.getName().equals(table.getName())
+        && !own.getRowType().isSameType(table.getRowType())) {
+      throw new IllegalArgumentException(
+          ("update function %s is declared for table %s, but the key is in table %s, which has"
+                  + " another codec or version; declare a function for that table")
+              .formatted(function.name(), own, table));
+    }
+  }
+
+  /**
+   * Throws {@link TypeConflictException} unless the caller has declared the store's {@code
+   * function} for the same table.
+   */
+  public static void checkTable(UpdateFunction<?, ?, ?> function, String callersTableName) {
+    if (!function.table().getName().equals(callersTableName)) {
       throw new TypeConflictException(
-          ("update function %s is declared for table %s, but the key is in table %s; declare one"
-                  + " function for each table, each with a name of its own")
-              .formatted(function.name(), function.table().getName(), tableName));
+          ("update function %s is declared for table %s at the store, but for table %s at the"
+                  + " caller; give the changed function a new name, and register both until no"
+                  + " caller uses the old one")
+              .formatted(function.name(), function.table(), callersTableName));
     }
   }
 
@@ -104,14 +120,17 @@ public final class EncodedUpdates {
     writer.stamp().checkType(storedStamp, table.getName());
     RowSchema schema = table.getRowType().findSchema(replacement);
     if (schema != null && stored != null) {
-      if (schema.hasCustomMapping() && !writer.hasTypeOf(storedStamp)) {
+      if (schema.hasCustomMapping() && !writer.stamp().hasTypeOf(storedStamp)) {
         var _ =
             CustomFields.permitRemovals(
                 schema, table.getCodec(), stored, replacement, "the row of table " + table);
       }
       replacement = schema.mergeUnknownFields(stored, replacement);
     }
-    return new Outcome(replacement, writer.stamp(), result);
+    return new Outcome(
+        replacement,
+        writer.computeStamp(table.getName(), storedStamp, stored, replacement),
+        result);
   }
 
   private static <A> A decodeArgument(

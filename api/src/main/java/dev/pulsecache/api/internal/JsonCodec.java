@@ -72,6 +72,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
   private final boolean isMapType;
+  private final @Nullable SkippedFields skippedFields;
   private final Map<String, Parameter> parametersByName = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
@@ -83,7 +84,11 @@ public final class JsonCodec<T> implements Codec<T> {
     classListener = hasUnlistedSubtypes ? observed -> addObservedClass(type, observed) : _ -> {};
     plainFacts = PlainTypes.findFacts(CanonicalJson.MAPPER.constructType(type));
     JsonMapper mapper = plainFacts == null ? CanonicalJson.MAPPER : PlainJson.MAPPER;
-    reader = mapper.readerFor(type);
+    skippedFields = schema == null ? null : inspector.createSkippedFields(schema);
+    reader =
+        skippedFields == null
+            ? mapper.readerFor(type)
+            : mapper.readerFor(type).withHandler(skippedFields);
     strictReader = MAPPER.readerFor(type);
     writer = mapper.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
@@ -219,7 +224,7 @@ public final class JsonCodec<T> implements Codec<T> {
   public static <V> byte[] encodeRow(Codec<V> codec, V value) {
     return codec instanceof JsonCodec<V> json && json.plainFacts == null
         ? json.encodeState(json.writer, value, json::checkRowClass).bytes()
-        : codec.encode(value);
+        : CustomRoundTrips.encodeChecked(codec, value);
   }
 
   /** The fingerprint covers the declared classes, and the schema those with a class name as id. */
@@ -331,7 +336,30 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
-    return readValue(reader, bytes);
+    return decodeChecked(bytes, /* isRequest= */ false);
+  }
+
+  /**
+   * Decodes the result of {@link #encodeArgument} for a handler.
+   *
+   * @throws TypeConflictException if the caller has set a field that the handler's type lacks
+   */
+  public static <A> A decodeArgument(Codec<A> codec, byte[] bytes) {
+    return codec instanceof JsonCodec<A> json
+        ? json.decodeChecked(bytes, /* isRequest= */ true)
+        : codec.decode(bytes);
+  }
+
+  private T decodeChecked(byte[] bytes, boolean isRequest) {
+    if (skippedFields == null) {
+      return readValue(reader, bytes);
+    }
+    long skipCount = skippedFields.getSkipCount();
+    T value = readValue(reader, bytes);
+    if (skippedFields.getSkipCount() != skipCount) {
+      skippedFields.checkJson(bytes, getType().getRawClass().getSimpleName(), isRequest);
+    }
+    return value;
   }
 
   @Override
@@ -364,6 +392,11 @@ public final class JsonCodec<T> implements Codec<T> {
   @Override
   public boolean isShareable(T value) {
     return isImmutable() || ImmutableValues.isDeeplyImmutable(value);
+  }
+
+  @Override
+  public boolean preservesValues() {
+    return true;
   }
 
   @Override
@@ -405,7 +438,14 @@ public final class JsonCodec<T> implements Codec<T> {
         && type != String.class
         && (first.startsWith("[") || first.startsWith("{"))) {
       try {
-        return MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(first);
+        JsonNode tree =
+            MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(first);
+        if (BoundedNumbers.hasNumberOutOfRange(tree)) {
+          throw new IllegalArgumentException(
+              "parameter '%s' has a number with an exponent outside -%d to %<d"
+                  .formatted(name, BoundedNumbers.MAX_SCALE));
+        }
+        return tree;
       } catch (JacksonException e) {
         throw new IllegalArgumentException(
             "parameter '" + name + "' is not JSON: " + e.getOriginalMessage(), e);

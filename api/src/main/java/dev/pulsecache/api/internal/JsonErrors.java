@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.ServiceException;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -111,6 +112,10 @@ final class JsonErrors {
     }
     if (type.isRecord() || Map.class.isAssignableFrom(type)) {
       return "an object";
+    }
+    if (type == BigDecimal.class) {
+      return "a decimal number with an exponent from -%d to %<d"
+          .formatted(BoundedNumbers.MAX_SCALE);
     }
     String format = type.getPackageName().equals("java.time") ? " in ISO 8601 format" : "";
     return "a value of type " + type.getSimpleName() + format;

@@ -23,7 +23,7 @@ import tools.jackson.core.JacksonException;
  * missing one.
  */
 final class MissingArgumentFields {
-  private static final Set<Object> EMPTY_VALUES =
+  static final Set<Object> EMPTY_VALUES =
       Set.of(
           JsonTrees.NULL,
           new JsonTrees.Literal("0"),

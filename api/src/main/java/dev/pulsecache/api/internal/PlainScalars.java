@@ -55,7 +55,7 @@ final class PlainScalars {
           LocalDateTime.class,
           OffsetDateTime.class);
 
-  private static final Map<String, Class<?>> CLASSES_BY_NAME =
+  static final Map<String, Class<?>> CLASSES_BY_NAME =
       Stream.concat(
               LOSSLESS_CLASSES.stream(),
               Stream.of(

@@ -1,5 +1,6 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a record's class file, because reflection cannot tell which members are implicit. */
 final class RecordBytecode {
@@ -34,15 +36,12 @@ final class RecordBytecode {
    * accessors return them, unchanged. False if the class loader has no class file.
    */
   static boolean isTransparent(Class<?> type) {
-    ClassModel model;
-    try (InputStream input =
-        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      if (input == null) {
-        return false;
-      }
-      model = ClassFile.of().parse(input.readAllBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the class file of " + type.getName(), e);
+    ClassModel model =
+        findClassModel(
+            requireNonNullElse(type.getClassLoader(), ClassLoader.getPlatformClassLoader()),
+            type.getName().replace('.', '/'));
+    if (model == null) {
+      return false;
     }
     var expected = new StringBuilder("load 0;java/lang/Record.<init>;");
     int slot = 1;
@@ -60,6 +59,15 @@ final class RecordBytecode {
         .matcher(formatCode(model, "<init>", signature))
         .replaceAll("")
         .equals(expected + "return;");
+  }
+
+  /** Returns null if {@code loader} has no class file with the binary name {@code internalName}. */
+  static @Nullable ClassModel findClassModel(ClassLoader loader, String internalName) {
+    try (InputStream input = loader.getResourceAsStream(internalName + ".class")) {
+      return input == null ? null : ClassFile.of().parse(input.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the class file of " + internalName, e);
+    }
   }
 
   static Class<?>[] listComponentTypes(Class<?> type) {

@@ -95,7 +95,7 @@ public final class RowSchema {
   }
 
   boolean isRemovable(long pathHash) {
-    return requireNonNull(document.removablePaths()).contains(pathHash);
+    return document.removablePaths() != null && document.removablePaths().contains(pathHash);
   }
 
   int getRootIndex() {

@@ -1,5 +1,7 @@
 package dev.pulsecache.api.internal;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The type that last wrote a row. The store keeps it beside the row's value.
  *
@@ -7,8 +9,9 @@ package dev.pulsecache.api.internal;
  * @param fingerprint see {@link Fingerprints}. It is {@link #PLAIN_FINGERPRINT} for all plain types
  *     without maps, which can share a version because {@link RowSchema} and {@link RowShape}
  *     protect each of their fields.
+ * @param build null unless the row has open content and the cluster version is at least 3
  */
-public record RowStamp(int version, long fingerprint) {
+public record RowStamp(int version, long fingerprint, @Nullable RowBuild build) {
   public static final int FIRST_VERSION = 1;
   static final long PLAIN_FINGERPRINT = 0;
 
@@ -17,6 +20,19 @@ public record RowStamp(int version, long fingerprint) {
 
   /** The most common stamp, which occupies no memory or disk space. */
   public static final RowStamp FIRST_PLAIN = new RowStamp(FIRST_VERSION, PLAIN_FINGERPRINT);
+
+  public RowStamp(int version, long fingerprint) {
+    this(version, fingerprint, null);
+  }
+
+  public RowStamp withBuild(@Nullable RowBuild newBuild) {
+    return new RowStamp(version, fingerprint, newBuild);
+  }
+
+  /** Returns whether both stamps show a type, and the same one. */
+  boolean hasTypeOf(RowStamp other) {
+    return version != NONE.version && version == other.version && fingerprint == other.fingerprint;
+  }
 
   /** Explains why a store that keeps no stamps yet refuses a writer of {@code version}. */
   public static String describeUnfinalizedStore(String tableName, int version) {

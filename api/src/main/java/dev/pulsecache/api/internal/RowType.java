@@ -1,8 +1,10 @@
 package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.Codec;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
 
 /** The codec and version of a table, from which each write gets its {@link RowWriter}. */
 public final class RowType<V> {
@@ -14,18 +16,21 @@ public final class RowType<V> {
   private final OptionalLong fingerprint;
 
   private final @Nullable String shape;
+  private final boolean hasOpenContent;
 
   private RowType(
       String tableName,
       Codec<V> codec,
       int version,
       OptionalLong fingerprint,
-      @Nullable String shape) {
+      @Nullable String shape,
+      boolean hasOpenContent) {
     this.tableName = tableName;
     this.codec = codec;
     this.version = version;
     this.fingerprint = fingerprint;
     this.shape = shape;
+    this.hasOpenContent = hasOpenContent;
   }
 
   /**
@@ -46,15 +51,51 @@ public final class RowType<V> {
     } else {
       fingerprint = CustomCodecTypes.findFingerprint(codec);
     }
-    return new RowType<>(tableName, codec, RowStamp.FIRST_VERSION, fingerprint, shape);
+    return new RowType<>(
+        tableName,
+        codec,
+        RowStamp.FIRST_VERSION,
+        fingerprint,
+        shape,
+        isOpenType(codec, valueClass));
+  }
+
+  private static boolean isOpenType(Codec<?> codec, @Nullable Class<?> valueClass) {
+    if (codec instanceof JsonCodec<?> json) {
+      return !json.isPlain() && TypeGraph.hasOpenContent(json.getType(), /* isJson= */ true);
+    } else if (codec.equals(Codec.bytes())) {
+      return true;
+    }
+    JavaType type =
+        valueClass == null
+            ? CustomCodecTypes.findTypeArgument(codec.getClass())
+            : CanonicalJson.MAPPER.constructType(valueClass);
+    return type != null
+        && (type.hasRawClass(byte[].class) || TypeGraph.hasOpenContent(type, /* isJson= */ false));
+  }
+
+  /**
+   * Returns whether {@code encoded} may have JSON members that the type does not declare, as in
+   * bytes, a {@code JsonNode} or an {@code Object}.
+   */
+  public boolean hasOpenContent(byte[] encoded) {
+    return hasOpenContent && JsonTrees.startsWithStructure(encoded);
   }
 
   public RowType<V> withVersion(int newVersion) {
-    return new RowType<>(tableName, codec, newVersion, fingerprint, shape);
+    return new RowType<>(tableName, codec, newVersion, fingerprint, shape, hasOpenContent);
   }
 
   public Codec<V> getCodec() {
     return codec;
+  }
+
+  /** Returns whether {@code other} has this version and, as far as that shows, this format. */
+  boolean isSameType(RowType<?> other) {
+    return version == other.version
+        && fingerprint.equals(other.fingerprint)
+        && Objects.equals(shape, other.shape)
+        && codec.getClass() == other.codec.getClass();
   }
 
   public int getVersion() {

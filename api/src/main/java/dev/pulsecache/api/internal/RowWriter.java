@@ -19,7 +19,7 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
    * Returns the value to store in place of {@code stored}, or null to delete the row. A delete
    * needs only a version that is not older.
    *
-   * @param stored null if the row is absent, or if this writer has no schema and no shape
+   * @param stored null if the row is absent, or if this writer has no schema, shape or build
    * @throws TypeConflictException if the write could lose data
    */
   public byte @Nullable [] replaceValue(
@@ -33,14 +33,14 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
       }
       return null;
     }
-    if (!Arrays.equals(stored, replacement) || !stamp.equals(storedStamp)) {
+    if (!Arrays.equals(stored, replacement) || !stamp.hasTypeOf(storedStamp)) {
       checkRow(tableName, storedStamp, stored);
     }
     if (schema == null) {
       return replacement;
     }
     RowSchema fields = SCHEMAS.getParsed(schema);
-    if (stored != null && !hasTypeOf(storedStamp)) {
+    if (stored != null && !stamp.hasTypeOf(storedStamp)) {
       fields.checkRemovals(stored, replacement);
     }
     return fields.mergeUnknownFields(stored, replacement);
@@ -53,7 +53,7 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
     }
     stamp.checkType(storedStamp, tableName);
     String mismatch =
-        shape != null && stored != null && stamp.equals(storedStamp)
+        shape != null && stored != null && stamp.hasTypeOf(storedStamp)
             ? SHAPES.getParsed(shape).findMismatch(stored)
             : null;
     if (mismatch != null) {
@@ -61,9 +61,40 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
     }
   }
 
-  /** Returns whether {@code storedStamp} shows that this writer's type wrote the row. */
-  boolean hasTypeOf(RowStamp storedStamp) {
-    return !stamp.equals(RowStamp.NONE) && stamp.equals(storedStamp);
+  /**
+   * Returns the stamp of the row after this writer has replaced {@code stored} by {@code
+   * replacement}. It names the latest build that may have added a member.
+   *
+   * @throws TypeConflictException if the write removes a member that a later build wrote
+   */
+  public RowStamp computeStamp(
+      String tableName, RowStamp storedStamp, byte @Nullable [] stored, byte[] replacement) {
+    RowBuild build = stamp.build();
+    RowBuild storedBuild = storedStamp.build();
+    if (storedBuild == null || !stamp.hasTypeOf(storedStamp)) {
+      return stamp;
+    } else if (build == null || build.isSameBuild(storedBuild)) {
+      return storedStamp;
+    } else if (stored == null || !build.mayPredate(storedBuild)) {
+      return stamp;
+    }
+    RowSchema fields = schema == null ? RowSchema.CUSTOM : SCHEMAS.getParsed(schema);
+    FieldPath removed = RemovedFields.findUnpermitted(fields, stored, replacement);
+    if (removed != null) {
+      throw new TypeConflictException(
+          ("the write removes the member '%s' from a row of table %s, which a later build of the"
+                  + " application wrote; finish the deployment or, after a rollback, write with"
+                  + " version %d")
+              .formatted(removed, tableName, stamp.version() + 1L));
+    }
+    boolean addsMember =
+        storedBuild.mayPredate(build)
+            && RemovedFields.findUnpermitted(fields, replacement, stored) != null;
+    return addsMember ? stamp : storedStamp;
+  }
+
+  public RowWriter withBuild(@Nullable RowBuild build) {
+    return new RowWriter(stamp.withBuild(build), schema, shape);
   }
 
   public RowWriter withSchema(RowSchema newSchema) {

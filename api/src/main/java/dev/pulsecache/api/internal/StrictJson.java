@@ -59,6 +59,9 @@ final class StrictJson {
           .addModule(
               new SimpleModule("pulse-strict-json").setDeserializerModifier(new StrictScalars()))
           .addModule(
+              new SimpleModule("pulse-bounded-numbers")
+                  .setDeserializerModifier(new BoundedNumbers()))
+          .addModule(
               new SimpleModule("pulse-required-fields")
                   .setDeserializerModifier(new RequiredFields()))
           .addModule(

@@ -1,6 +1,6 @@
 package dev.pulsecache.api.internal;
 
-/** A write is refused, because it could lose data of another version of the application. */
+/** A write could lose data of another version of the application, or a read misinterpret it. */
 public final class TypeConflictException extends IllegalStateException {
   /** Clients of every release recognize this text. */
   private static final String REMOVAL_SUFFIX = ", and its codec has not been shown to read it";

@@ -3,8 +3,10 @@ package dev.pulsecache.api.internal;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import tools.jackson.core.TreeNode;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
@@ -16,12 +18,28 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 final class TypeGraph {
   private final Set<Class<?>> classes = new LinkedHashSet<>();
 
+  private boolean hasUntypedValue;
+
   private TypeGraph() {}
 
   static Set<Class<?>> listClasses(JavaType type) {
     var graph = new TypeGraph();
     graph.visitType(type);
     return graph.classes;
+  }
+
+  /**
+   * Returns whether a value of {@code type} can have members that no listed class declares. The
+   * default codec knows the fields of unlisted subtypes, so they count only unless {@code isJson}.
+   */
+  static boolean hasOpenContent(JavaType type, boolean isJson) {
+    var graph = new TypeGraph();
+    graph.visitType(type);
+    return graph.hasUntypedValue
+        || (!isJson
+            && graph.classes.stream()
+                .anyMatch(
+                    member -> Modifier.isAbstract(member.getModifiers()) && !member.isSealed()));
   }
 
   /** Returns false for the classes of the JDK and of Jackson, whose fields are not a format. */
@@ -37,6 +55,7 @@ final class TypeGraph {
       visitType(type.getContentType());
       return;
     }
+    hasUntypedValue |= type.isJavaLangObject() || type.isTypeOrSubTypeOf(TreeNode.class);
     visitClass(type.getRawClass());
     type.getBindings().getTypeParameters().forEach(this::visitType);
   }

@@ -10,6 +10,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
+import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.jdk.JDKKeySerializers;
 
 /**
@@ -52,6 +54,8 @@ final class TypeInspector {
   private final SerializationContext encoding = JacksonInternals.createEncodingContext();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<BeanKey, Integer> beanIndexes = new HashMap<>();
+  private final Map<Integer, Map<String, JavaType>> writtenFieldsByIndex = new HashMap<>();
+  private final Set<String> derivedNames = new HashSet<>();
   private final Class<?> rootType;
   private String location = "";
 
@@ -85,6 +89,11 @@ final class TypeInspector {
   /** Returns whether the result of {@link #createSchema} depends on the observed classes. */
   boolean hasUnlistedSubtypes() {
     return hasUnlistedSubtypes;
+  }
+
+  /** {@code schema} is the result of {@link #createSchema}. */
+  SkippedFields createSkippedFields(RowSchema schema) {
+    return new SkippedFields(schema, writtenFieldsByIndex, derivedNames);
   }
 
   /** Implements {@link JsonCodec#isMapType}, after {@link #createSchema}. */
@@ -297,6 +306,7 @@ final class TypeInspector {
     beanIndexes.put(key, index);
     List<String> encodedNames = listEncodedNames(key.type());
     encodedNames.forEach(name -> fields.put(name, RowSchema.OPAQUE));
+    recordWrittenFields(index, description, serializer, bean);
     listDroppedNames(key.type()).forEach(name -> fields.put(name, RowSchema.OPAQUE));
     if (key.typeProperty() != null) {
       fields.put(key.typeProperty(), RowSchema.OPAQUE);
@@ -335,6 +345,35 @@ final class TypeInspector {
       }
     }
     return index;
+  }
+
+  /** An argument omits a null {@code Optional}, whatever its annotations say. */
+  private void recordWrittenFields(
+      int index,
+      BeanDescription description,
+      ValueSerializer<?> serializer,
+      BeanDeserializerBase bean) {
+    Map<String, JavaType> types = new TreeMap<>();
+    serializer
+        .properties()
+        .forEachRemaining(
+            field -> {
+              if (!bean.hasProperty(field.getName())) {
+                derivedNames.add(field.getName());
+              } else if (field instanceof BeanPropertyWriter writer
+                  && !writer.willSuppressNulls()
+                  && !writer.isUnwrapping()
+                  && !ArgumentJson.OPTIONAL_TYPES.contains(writer.getType().getRawClass())) {
+                types.put(field.getName(), writer.getType());
+              }
+            });
+    var ignorals =
+        decoding
+            .getConfig()
+            .getDefaultPropertyIgnorals(description.getBeanClass(), description.getClassInfo());
+    if (ignorals == null || !ignorals.getIgnoreUnknown()) {
+      writtenFieldsByIndex.put(index, types);
+    }
   }
 
   /** Jackson's deserializer lists neither such an id nor its property. */

@@ -42,8 +42,8 @@ import tools.jackson.databind.type.TypeFactory;
 /**
  * Compares a value with the result of decoding its encoding. Classes of the application are
  * compared field by field, because their {@code equals} may be absent or may test only an id. The
- * classes of collections, numbers and texts may differ, as may the order of a set or map whose
- * declared type has no order. One instance serves one value.
+ * classes of collections and texts may differ, as may the order of a set or map whose declared type
+ * has no order. One instance serves one value.
  */
 final class ValueComparator {
   /** A declared type, and the JSON names that an annotation omits from the objects in it. */
@@ -115,13 +115,17 @@ final class ValueComparator {
     if (written == null || read == null) {
       return reportUnless(isAbsent(written) && isAbsent(read));
     }
+    if (declaration.type.isJavaLangObject() && !hasSameKind(written, read)) {
+      return "";
+    }
     return switch (written) {
       case CharSequence _, Character _ -> reportUnless(written.toString().equals(read.toString()));
       case Enum<?> _, BigDecimal _ -> reportUnless(written.equals(read));
       case Number number when isJdkClass(number.getClass()) ->
           reportUnless(
               number.equals(read)
-                  || (read instanceof Number && number.toString().equals(read.toString())));
+                  || (number.getClass() == read.getClass()
+                      && number.toString().equals(read.toString())));
       case JsonNode _ ->
           reportUnless(read instanceof JsonNode && formatJson(written).equals(formatJson(read)));
       case Optional<?> optional when read instanceof Optional<?> other ->
@@ -149,6 +153,12 @@ final class ValueComparator {
               ? reportUnless(Objects.deepEquals(written, read))
               : compareFields(written, read, declaration);
     };
+  }
+
+  /** Where no declaration selects a class, a text or a set must not come back as another kind. */
+  private static boolean hasSameKind(Object written, Object read) {
+    return written instanceof String == read instanceof String
+        && written instanceof Set == read instanceof Set;
   }
 
   private @Nullable String compareContainers(Object written, Object read, Declaration declaration) {
@@ -206,7 +216,8 @@ final class ValueComparator {
   }
 
   private @Nullable String compareFields(Object written, Object read, Declaration declaration) {
-    if (written.getClass() != read.getClass()) {
+    if (written.getClass() != read.getClass()
+        || (Singletons.isSingleton(written) && !written.equals(read))) {
       return "";
     }
     if (!(written instanceof Record) && !visitedPairs.add(new IdentityPair(written, read))) {

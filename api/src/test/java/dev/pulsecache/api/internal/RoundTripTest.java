@@ -229,7 +229,8 @@ class RoundTripTest {
     bean.cachedHash = 1;
 
     assertThat(encodeValue(new Beans(Set.of(bean, new Bean())))).isNotEmpty();
-    assertThat(encodeValue(new Attributes(Map.of("count", 5L, "ratio", 0.1f, "ids", List.of(1L)))))
+    assertThat(
+            encodeValue(new Attributes(Map.of("count", 5, "ratio", 0.1, "ids", List.of(1L << 40)))))
         .isNotEmpty();
   }
 

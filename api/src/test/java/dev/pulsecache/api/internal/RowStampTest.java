@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -157,6 +158,14 @@ class RowStampTest {
 
   record DoubleParcel(Weights<Double> weights) {}
 
+  record Tags(Set<String> tags) {}
+
+  record TagList(List<String> tags) {}
+
+  record Offers(Set<Price> prices) {}
+
+  record OfferList(List<Price> prices) {}
+
   record Writer<V>(Table<V> table, V value) {
     Writer<V> withVersion(int version) {
       return new Writer<>(table.withVersion(version), value);
@@ -228,6 +237,9 @@ class RowStampTest {
         createMoveOfElement(),
         Change.ofJson(price, new NullablePrice(100, null)),
         Change.ofCustom(price, new NullablePrice(100, null)),
+        Change.ofJson(new Tags(Set.of("a")), new TagList(List.of("a", "a"))),
+        Change.ofJson(new Tags(Set.of("a")), new TagList(List.of("b", "a"))),
+        Change.ofJson(new Offers(Set.of()), new OfferList(List.of(price, price))),
         Change.ofJson(1, 1L << 40),
         Change.ofJson(0.1, new BigDecimal("0.10000000000000000001")),
         Change.ofJson(7, "007"),

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.pulsecache.api.Codec;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -198,7 +200,36 @@ class StrictJsonTest {
 
   @Test
   void storedValueMayHaveUnknownAndMissingFields() {
-    assertThat(Codec.json(Sized.class).decode("{\"key\":\"a\",\"color\":1}".getBytes(UTF_8)))
+    assertThat(Codec.json(Sized.class).decode("{\"key\":\"a\",\"color\":\"red\"}".getBytes(UTF_8)))
         .isEqualTo(new Sized("a", 0));
+  }
+
+  record Amounts(
+      Optional<BigDecimal> tax,
+      @JsonFormat(shape = JsonFormat.Shape.STRING) Optional<BigDecimal> text,
+      Optional<Map<BigDecimal, BigDecimal>> rates,
+      Optional<List<Object>> others,
+      Optional<BigInteger> count) {}
+
+  @Test
+  void refusesNumberThatStandsForTooManyDigits() {
+    Codec<Amounts> codec = Codec.json(Amounts.class);
+    Map.of(
+            "tax", "1e99999999",
+            "text", "1e-99999999",
+            "rates", "{\"1e99999999\":1}",
+            "others", "[1e99999999]",
+            "count", "9".repeat(1001))
+        .forEach(
+            (name, value) ->
+                assertThatIllegalArgumentException()
+                    .as(name)
+                    .isThrownBy(() -> codec.decodeParameters(Map.of(name, List.of(value))))
+                    .withMessageContaining(name));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> codec.decodeRequestBody("{\"tax\":1e1001}".getBytes(UTF_8)))
+        .withMessageContainingAll("tax", "-1000 to 1000");
+    assertThat(codec.decodeRequestBody("{\"tax\":1e1000}".getBytes(UTF_8)).tax())
+        .hasValue(new BigDecimal("1e1000"));
   }
 }

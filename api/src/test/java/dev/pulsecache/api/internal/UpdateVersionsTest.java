@@ -122,11 +122,14 @@ class UpdateVersionsTest {
   }
 
   @Test
-  void refusesKeyOfAnotherTable() {
+  void refusesKeyOfTableWithAnotherVersion() {
     var function = createFunction(PRODUCTS, Codec.json(Long.class), (row, _) -> row);
 
     assertThatThrownBy(
-            () -> new Batch().update(Table.of("offers", Product.class).getKey(1), function, 1L))
+            () ->
+                new Batch()
+                    .update(
+                        Table.of("offers", Product.class).withVersion(2).getKey(1), function, 1L))
         .hasMessageContainingAll("change", "table products", "table offers");
   }
 

@@ -11,7 +11,9 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.client.ApplicationBuild;
 import dev.pulsecache.store.client.ReservedTables;
+import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -61,6 +63,7 @@ final class ApplicationVersion implements AutoCloseable {
   }
 
   private final ServiceNode node;
+  private final String service;
   private final Key<Declaration> key;
   private final Runnable declarationListener;
   private final AtomicReference<@Nullable String> currentVersion = new AtomicReference<>();
@@ -84,6 +87,7 @@ final class ApplicationVersion implements AutoCloseable {
       Clock clock,
       Runnable declarationListener) {
     this.node = node;
+    this.service = instance.service();
     this.key = DECLARATIONS.getKey(instance.service(), instance.id());
     this.declarationListener = declarationListener;
     long leaseNs = (long) ((double) lease.getPredecessorLeaseNs() * (1 + lease.maxClockDrift()));
@@ -153,12 +157,21 @@ final class ApplicationVersion implements AutoCloseable {
       node.createDetachedContext()
           .getStore()
           .get(key)
-          .ifPresent(declaration -> currentVersion.compareAndSet(null, declaration.version()));
+          .filter(declaration -> currentVersion.compareAndSet(null, declaration.version()))
+          .ifPresent(declaration -> setBuild(declaration.version()));
     } catch (ServiceException _) {
       if (currentVersion.get() == null) {
         var _ = executor.schedule(this::loadVersion, LOAD_RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
       }
     }
+  }
+
+  /** Registers the build first, because the event loop that starts a write must not wait. */
+  private void setBuild(String version) {
+    StoreClient client = StoreClient.fromNode(node);
+    ApplicationBuild build = client.createBuild(service, version);
+    build.awaitRegistration();
+    client.setBuild(build);
   }
 
   private void storeVersion() {
@@ -167,6 +180,7 @@ final class ApplicationVersion implements AutoCloseable {
       return;
     }
     storedVersion = null;
+    setBuild(version);
     StoreWriter store = node.createDetachedContext().getStore();
     try {
       Declaration previous;

@@ -75,6 +75,25 @@ class OutboundProxyTest extends SidecarTestBase {
   }
 
   @Test
+  void earlierDeclaredVersionRemovesNoMemberThatALaterOneWrote() throws Exception {
+    String put = "PUT /store/product?key=[1]";
+    String cake = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
+    String pie = "{\"name\":\"pie\"}";
+    shop.sendOutbound("PUT /version/earlier", "", null);
+    shop.sendOutbound(put, cake, "none");
+    shop.sendOutbound("PUT /version/later", "", null);
+    assertThat(shop.sendOutbound(put, pie, "none").statusCode()).isEqualTo(200);
+    shop.sendOutbound(put, cake, "none");
+
+    shop.sendOutbound("PUT /version/earlier", "", null);
+    var response = shop.sendOutbound(put, pie, "none");
+
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("/allergens", "later build");
+    assertThat(shop.sendOutbound("GET /store/product?key=[1]", "", "none").body()).isEqualTo(cake);
+  }
+
+  @Test
   void refusesAWriteOfAnOlderVersion() throws Exception {
     String batch = "[{\"op\": \"put\", \"table\": \"offer\", \"key\": [1], \"value\": 3%s}]";
     shop.sendOutbound("PUT /store/offer?key=[1]", "1", "none");

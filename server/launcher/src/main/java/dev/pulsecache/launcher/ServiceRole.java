@@ -11,9 +11,11 @@ import dev.pulsecache.http.OutcomeFetcher;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,17 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
                   + " host than the replicas, and start those with pulse up --host HOST.")
               .formatted(instance.service()));
     }
+    String buildId =
+        BuildIds.computeBuildId(
+            Thread.currentThread().getContextClassLoader() instanceof ApplicationClassLoader loader
+                ? List.of(loader.getURLs())
+                : List.of(),
+            application.getBindings(instance.service()).stream()
+                .map(binding -> binding.endpoint().getName())
+                .toList());
     ServiceNode node = ServiceNode.start(loop, config, instance, application, options);
+    StoreClient store = StoreClient.fromNode(node);
+    store.setBuild(store.createBuild(instance.service(), buildId));
     Address http = instance.httpAddress();
     try {
       return new ServiceRole(

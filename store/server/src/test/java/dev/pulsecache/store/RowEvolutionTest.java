@@ -233,7 +233,10 @@ final class RowEvolutionTest {
           store.put(guests.getKey(1), new OldUser(1));
           assertRefused(
               () -> store.update(guests.getKey(1), function, new OldUser(1)),
-              "declared for table users, but the key is in table guests");
+              "for table users at the store, but for table guests");
+          store.put(guests.getKey(2), new OldUser(1));
+          store.update(guests.getKey(2), ADD_VISITS, new OldUser(1));
+          assertThat(store.get(guests.getKey(2))).hasValue(new OldUser(2));
           assertThat(store.get(guests.getKey(1))).hasValue(new OldUser(1));
         });
   }

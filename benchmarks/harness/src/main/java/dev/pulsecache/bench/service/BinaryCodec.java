@@ -20,6 +20,11 @@ class BinaryCodec<T> implements Codec<T> {
   }
 
   @Override
+  public boolean preservesValues() {
+    return true;
+  }
+
+  @Override
   public byte[] encode(T value) {
     var output = new ValueWriter();
     encoder.accept(value, output);

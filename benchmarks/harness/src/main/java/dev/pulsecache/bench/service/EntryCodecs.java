@@ -84,6 +84,11 @@ final class EntryCodecs {
     }
 
     @Override
+    public boolean preservesValues() {
+      return delegate.preservesValues();
+    }
+
+    @Override
     public byte[] encode(M message) {
       return delegate.encode(message);
     }

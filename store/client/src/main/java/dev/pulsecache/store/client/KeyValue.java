@@ -1,5 +1,6 @@
 package dev.pulsecache.store.client;
 
+import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,11 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
   private static final int OTHER_STAMP_FLAG = 1 << 29;
 
   private static final int STAMP_BYTES = Integer.BYTES + Long.BYTES;
+
+  /** Set in a stamp's version if its build follows, which needs cluster version 3. */
+  private static final int BUILD_FLAG = 1 << 31;
+
+  private static final int BUILD_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
   // A compact constructor would lose the annotation on the array type.
   public KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
@@ -77,11 +83,26 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
   }
 
   static RowStamp readStamp(ByteBuf input) {
-    return new RowStamp(input.readInt(), input.readLong());
+    int version = input.readInt();
+    return new RowStamp(
+        version & ~BUILD_FLAG,
+        input.readLong(),
+        (version & BUILD_FLAG) == 0
+            ? null
+            : new RowBuild(input.readInt(), input.readLong(), input.readInt()));
   }
 
   static void writeStamp(ByteBuf output, RowStamp stamp) {
-    output.writeInt(stamp.version()).writeLong(stamp.fingerprint());
+    RowBuild build = stamp.build();
+    output
+        .writeInt(stamp.version() | (build == null ? 0 : BUILD_FLAG))
+        .writeLong(stamp.fingerprint());
+    if (build != null) {
+      output
+          .writeInt(build.serviceHash())
+          .writeLong(build.firstStartMs())
+          .writeInt(build.overlapMs());
+    }
   }
 
   /** Returns the number of bytes that {@link #writeTo} writes. */
@@ -90,11 +111,16 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
     return 2 * Integer.BYTES
         + key.length
         + (value == null ? 0 : value.length)
-        + (hasStampBytes ? STAMP_BYTES : 0);
+        + (hasStampBytes ? STAMP_BYTES : 0)
+        + (stamp.build() == null ? 0 : BUILD_BYTES);
   }
 
   public KeyValue withoutStamp() {
     return new KeyValue(key, value);
+  }
+
+  public KeyValue withoutBuild() {
+    return new KeyValue(key, value, stamp.withBuild(null));
   }
 
   /** Returns whether {@code other} has the same value and stamp. */

@@ -12,9 +12,11 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.api.internal.TypeConflictException;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,11 @@ final class RetriedCommit {
   /** Each further refusal means that another write has added a field meanwhile. */
   private static final int MAX_REFUSAL_COUNT = 16;
 
+  /** A batch's stored rows may exceed a run's memory, so they are read in parts of this size. */
+  private static final int READ_BYTES = StoreLimits.MAX_VALUE_BYTES;
+
+  private static final int FIRST_READ_COUNT = 4;
+
   private final ScopedStore store;
   private final List<Batch.Operation> operations;
   private final ValueExpectations expectations;
@@ -39,6 +46,8 @@ final class RetriedCommit {
   /** The batch with the stored bytes as its expectations, once they are known. */
   private @Nullable List<Batch.Operation> rewritten;
 
+  private final Queue<Key<?>> unreadKeys = new ArrayDeque<>();
+  private int readCount;
   private int consecutiveRefusalCount;
   private boolean hasReadUnexpectedValue;
 
@@ -102,8 +111,17 @@ final class RetriedCommit {
           || consecutiveRefusalCount++ == MAX_REFUSAL_COUNT) {
         throw e;
       }
-      return streamCustomKeys().toList();
+      unreadKeys.addAll(streamCustomKeys().distinct().toList());
+      readCount = FIRST_READ_COUNT;
+      return takeUnreadKeys();
     }
+  }
+
+  /** Returns further keys that {@link #prepareRetry} needs before the next attempt. */
+  List<Key<?>> takeUnreadKeys() {
+    return Stream.generate(unreadKeys::remove)
+        .limit(Math.min(readCount, unreadKeys.size()))
+        .toList();
   }
 
   /** Returns whether the store refused the last attempt, so that {@link #prepareRetry} is true. */
@@ -118,6 +136,8 @@ final class RetriedCommit {
       return rewriteExpectations(rows);
     }
     permitRemovals(rows);
+    int maxLength = rows.values().stream().mapToInt(row -> row.length).max().orElse(0);
+    readCount = Math.clamp(READ_BYTES / Math.max(1, maxLength), 1, 8 * readCount);
     return true;
   }
 

@@ -14,6 +14,7 @@ import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
@@ -164,7 +165,7 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public CallFuture<Boolean> commitAsync(Batch batch) {
-    List<Batch.Operation> operations = reads.protectUnseenFields(batch.getOperations());
+    List<Batch.Operation> operations = addBuild(reads.protectUnseenFields(batch.getOperations()));
     if (operations.isEmpty()) {
       return () -> true;
     }
@@ -173,6 +174,28 @@ final class ScopedStore implements StoreWriter {
     }
     var commit = new RetriedCommit(this, operations);
     return sequencer.startWrite(operations, commit::sendAttempt, commit);
+  }
+
+  private List<Batch.Operation> addBuild(List<Batch.Operation> operations) {
+    if (operations.stream().noneMatch(ScopedStore::putsOpenContent)) {
+      return operations;
+    }
+    RowBuild build = client.findRowBuild();
+    return operations.stream()
+        .map(
+            operation ->
+                operation instanceof Batch.Put put && putsOpenContent(put)
+                    ? new Batch.Put(put.key(), put.value(), put.writer().withBuild(build))
+                    : operation)
+        .toList();
+  }
+
+  private static boolean putsOpenContent(Batch.Operation operation) {
+    Table<?> table = operation.key().getTable();
+    return operation instanceof Batch.Put(_, byte[] value, _)
+        && value != null
+        && table.getRowType().hasOpenContent(value)
+        && !ReservedTables.isReserved(table.getName());
   }
 
   CallFuture<Boolean> sendCommit(List<Batch.Operation> operations) {
@@ -227,7 +250,10 @@ final class ScopedStore implements StoreWriter {
           new WriteOperation.Apply(
               new KeyValue(key, apply.argument()),
               apply.functionName(),
-              apply.argumentFingerprint());
+              apply.argumentFingerprint(),
+              apply.functionTableName().equals(apply.key().getTable().getName())
+                  ? null
+                  : apply.functionTableName());
     };
   }
 

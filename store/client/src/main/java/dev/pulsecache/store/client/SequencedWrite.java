@@ -101,7 +101,10 @@ final class SequencedWrite<R> {
               };
         }
       } else if (commit.prepareRetry(takeRows())) {
-        sendAttempt();
+        startReads(commit.takeUnreadKeys());
+        if (!isReading()) {
+          sendAttempt();
+        }
       } else {
         outcome = attempt;
       }

@@ -2,6 +2,7 @@ package dev.pulsecache.store.client;
 
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.Clock;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One instance's client of the store. Thread-safe unless a method says otherwise. */
 public final class StoreClient implements NodeStore {
@@ -31,6 +33,7 @@ public final class StoreClient implements NodeStore {
 
   private volatile int listedShardCount;
   private volatile PartitionMap map;
+  private volatile @Nullable ApplicationBuild build;
   private long mapStoreId;
   private int mapGeneration;
 
@@ -99,6 +102,24 @@ public final class StoreClient implements NodeStore {
 
   CompletableFuture<Void> raiseClusterVersion(ClusterVersion version) {
     return caller.raiseClusterVersion(version);
+  }
+
+  /** Returns the build {@code id} of {@code service}, which starts now. */
+  public ApplicationBuild createBuild(String service, String id) {
+    return new ApplicationBuild(this, clock, service, id);
+  }
+
+  /** The first write that needs {@code newBuild} waits for its registration. */
+  public void setBuild(ApplicationBuild newBuild) {
+    build = newBuild;
+  }
+
+  /** Returns null if the instance has no build, or if the store keeps none yet. */
+  @Nullable RowBuild findRowBuild() {
+    ApplicationBuild current = build;
+    RowBuild rowBuild = current == null ? null : current.getRowBuild();
+    // The registration's answer has shown the version.
+    return getClusterVersion().isAtLeast(ClusterVersion.V3) ? rowBuild : null;
   }
 
   public ExternalReads getExternalReads() {

@@ -39,11 +39,24 @@ public sealed interface WriteOperation {
     }
   }
 
-  /** Runs a named update function at the leader. */
-  record Apply(KeyValue operand, String functionName, long argumentFingerprint)
+  /**
+   * Runs a named update function at the leader.
+   *
+   * @param functionTableName the table for which the caller declares the function, or null if that
+   *     is the key's. {@link WriteRequest} encodes it.
+   */
+  record Apply(
+      KeyValue operand,
+      String functionName,
+      long argumentFingerprint,
+      @Nullable String functionTableName)
       implements WriteOperation {
     public Apply(KeyValue operand, String functionName) {
-      this(operand, functionName, EncodedUpdates.NO_FINGERPRINT);
+      this(operand, functionName, EncodedUpdates.NO_FINGERPRINT, null);
+    }
+
+    Apply withFunctionTable(String tableName) {
+      return new Apply(operand, functionName, argumentFingerprint, tableName);
     }
   }
 
@@ -78,7 +91,7 @@ public sealed interface WriteOperation {
       }
       case APPLY_TYPE -> new Apply(operand, FieldCodec.readString(input));
       case APPLY_WITH_FINGERPRINT_TYPE ->
-          new Apply(operand, FieldCodec.readString(input), input.readLong());
+          new Apply(operand, FieldCodec.readString(input), input.readLong(), null);
       default -> throw new IllegalArgumentException("unknown write operation type " + type);
     };
   }

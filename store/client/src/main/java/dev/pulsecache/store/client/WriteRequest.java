@@ -20,6 +20,12 @@ import java.util.UUID;
  */
 public record WriteRequest(
     WriteId id, List<WriteOperation> operations, Map<String, Integer> partCounts) {
+  /**
+   * Among the part counts, a table's name with this prefix and an operation's index tell {@link
+   * WriteOperation.Apply#functionTableName}. Earlier releases ignore such an entry.
+   */
+  private static final String FUNCTION_TABLE_PREFIX = "/";
+
   public WriteRequest(WriteId id, List<WriteOperation> operations) {
     this(id, operations, Map.of());
   }
@@ -34,10 +40,18 @@ public record WriteRequest(
         input -> {
           List<RowWriter> writers = new ArrayList<>();
           List<WriteOperation> operations =
-              FieldCodec.readList(input, _ -> WriteOperation.readFrom(input, writers));
+              new ArrayList<>(
+                  FieldCodec.readList(input, _ -> WriteOperation.readFrom(input, writers)));
           Map<String, Integer> partCounts = new HashMap<>();
           while (input.readableBytes() > WriteId.ENCODED_BYTES) {
-            partCounts.put(FieldCodec.readString(input), input.readInt());
+            String name = FieldCodec.readString(input);
+            int number = input.readInt();
+            if (!name.startsWith(FUNCTION_TABLE_PREFIX)) {
+              partCounts.put(name, number);
+            } else if (operations.get(number) instanceof WriteOperation.Apply apply) {
+              operations.set(
+                  number, apply.withFunctionTable(name.substring(FUNCTION_TABLE_PREFIX.length())));
+            }
           }
           return new WriteRequest(WriteId.readFrom(input), operations, partCounts);
         });
@@ -62,6 +76,13 @@ public record WriteRequest(
                     FieldCodec.writeString(output, table);
                     output.writeInt(partCount);
                   });
+              for (int index = 0; index < operations.size(); index++) {
+                if (operations.get(index) instanceof WriteOperation.Apply apply
+                    && apply.functionTableName() != null) {
+                  FieldCodec.writeString(output, FUNCTION_TABLE_PREFIX + apply.functionTableName());
+                  output.writeInt(index);
+                }
+              }
             });
     StoreLimits.checkSize(
         "write length in bytes",

@@ -204,7 +204,8 @@ public final class Backup {
           layout.applyRow(row);
           if (!ReservedTables.isReserved(Key.decodeTableName(row.key()))
               && !layout.isMovedCopy(row.key())) {
-            writer.writeCommand(new Command.SetRow(row));
+            // The order of builds is in a reserved table.
+            writer.writeCommand(new Command.SetRow(row.withoutBuild()));
             if (!row.stamp().equals(RowStamp.NONE)) {
               hasStamps.set(true);
             }

@@ -1,6 +1,7 @@
 package dev.pulsecache.store.write;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
@@ -48,6 +49,10 @@ public final class BatchEvaluator {
   private final ShardState state;
   private final ApplicationRegistry registry;
   private final boolean keepsStamps;
+
+  /** A client of an earlier release does not tell that it uses a function of another table. */
+  private final boolean checksFunctionTables;
+
   private final long maxRowHeapBytes;
   private final PendingRows.Reservation reservation;
   private final BiConsumer<String, RowKey> functionListener;
@@ -71,6 +76,7 @@ public final class BatchEvaluator {
     this.state = state;
     this.registry = registry;
     this.keepsStamps = clusterVersion.isAtLeast(ClusterVersion.V2);
+    this.checksFunctionTables = clusterVersion.isAtLeast(ClusterVersion.V3);
   }
 
   /** Returns the reply to a write that must not be evaluated again, or null. Event loop only. */
@@ -137,7 +143,11 @@ public final class BatchEvaluator {
               "update function %s is not registered; see Registry.addUpdateFunction"
                   .formatted(apply.functionName()));
         }
-        EncodedUpdates.checkTable(function, Key.decodeTableName(row.key()));
+        if (checksFunctionTables) {
+          EncodedUpdates.checkTable(
+              function,
+              requireNonNullElse(apply.functionTableName(), Key.decodeTableName(row.key())));
+        }
         Table<?> table = function.table();
         if (!keepsStamps && table.getVersion() > RowStamp.FIRST_VERSION) {
           return WriteReply.createError(
@@ -191,13 +201,16 @@ public final class BatchEvaluator {
     byte[] stored = null;
     if (mergesFields(row, writer)) {
       stored = readValue(key, writeRows);
-    } else if (writer.shape() != null) {
+    } else if (writer.shape() != null || writer.stamp().build() != null) {
       stored = readStoredValue(key, writeRows);
     }
-    byte[] value =
-        writer.replaceValue(
-            Key.decodeTableName(row.key()), readStamp(key, writeRows), stored, row.value());
-    return new KeyValue(row.key(), value, writer.stamp());
+    String tableName = Key.decodeTableName(row.key());
+    RowStamp storedStamp = readStamp(key, writeRows);
+    byte[] value = writer.replaceValue(tableName, storedStamp, stored, row.value());
+    return new KeyValue(
+        row.key(),
+        value,
+        value == null ? RowStamp.NONE : writer.computeStamp(tableName, storedStamp, stored, value));
   }
 
   /** Refuses to replace an initial value of a later version, as if that version had written it. */

@@ -1,0 +1,145 @@
+package dev.pulsecache.api.internal;
+
+import dev.pulsecache.api.internal.RowSchema.Node;
+import java.lang.invoke.MethodType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.DeserializationProblemHandler;
+
+/**
+ * Refuses JSON of another version that would decode to a wrong value because a field is skipped.
+ * That is so if the object also lacks a field of the same JSON type, which may be the same one
+ * under another name, or if it is a request and the field has a value. Thread-safe. See
+ * journal/bugs/renamed-field.md.
+ *
+ * <p>Jackson reports each skipped field to this handler, so JSON without one is not examined.
+ */
+final class SkippedFields extends DeserializationProblemHandler {
+  private static final Set<Object> BOOLEANS =
+      Set.of(new JsonTrees.Literal("true"), new JsonTrees.Literal("false"));
+
+  private final RowSchema schema;
+  private final Map<Integer, Map<String, JavaType>> writtenFieldsByIndex;
+  private final Set<String> derivedNames;
+  private final AtomicLong skipCount = new AtomicLong();
+
+  /**
+   * @param writtenFieldsByIndex for each bean that does not ignore all unknown fields, the fields
+   *     that it reads and never omits
+   * @param derivedNames the fields that some bean writes and does not read
+   */
+  SkippedFields(
+      RowSchema schema,
+      Map<Integer, Map<String, JavaType>> writtenFieldsByIndex,
+      Set<String> derivedNames) {
+    this.schema = schema;
+    this.writtenFieldsByIndex = Map.copyOf(writtenFieldsByIndex);
+    this.derivedNames = Set.copyOf(derivedNames);
+  }
+
+  @Override
+  public boolean handleUnknownProperty(
+      DeserializationContext context,
+      JsonParser parser,
+      ValueDeserializer<?> deserializer,
+      Object beanOrClass,
+      String name) {
+    if (!derivedNames.contains(name)) {
+      skipCount.incrementAndGet();
+    }
+    return false;
+  }
+
+  /** Returns a number that changes whenever any thread's decoding skips a field. */
+  long getSkipCount() {
+    return skipCount.get();
+  }
+
+  /** Throws {@link TypeConflictException} if {@code json} would decode to a wrong value. */
+  void checkJson(byte[] json, String typeName, boolean isRequest) {
+    String problem = findProblem(schema.getRootIndex(), JsonTrees.parseTree(json), isRequest);
+    if (problem != null) {
+      throw new TypeConflictException(
+          ("a value of %s from another version of the application %s; finish the deployment, give"
+                  + " a renamed field @JsonAlias, or list a removed one in @JsonIgnoreProperties")
+              .formatted(typeName, problem));
+    }
+  }
+
+  private @Nullable String findProblem(int index, Object value, boolean isRequest) {
+    Node node = schema.resolveNode(index, value);
+    String problem = null;
+    if (node != null && value instanceof List<?> elements) {
+      int content = RowSchema.getElementIndex(node, elements);
+      for (int position = 0; problem == null && position < elements.size(); position++) {
+        problem = findProblem(content, elements.get(position), isRequest);
+      }
+    } else if (node != null && value instanceof Map<?, ?> fields) {
+      Map<String, JavaType> writtenFields =
+          writtenFieldsByIndex.get(schema.resolveIndex(index, value));
+      for (Map.Entry<?, ?> field : fields.entrySet()) {
+        Integer child = RowSchema.findChildIndex(node, field.getKey());
+        if (child != null) {
+          problem = findProblem(child, field.getValue(), isRequest);
+        } else if (writtenFields != null && node instanceof Node.Bean bean) {
+          problem =
+              describeSkip(
+                  field, findMissingName(bean, writtenFields, fields, field.getValue()), isRequest);
+        }
+        if (problem != null) {
+          break;
+        }
+      }
+    }
+    return problem;
+  }
+
+  private static @Nullable String describeSkip(
+      Map.Entry<?, ?> field, @Nullable String missingName, boolean isRequest) {
+    if (missingName != null) {
+      return "lacks the field '%s', and has the unknown field '%s'"
+          .formatted(missingName, field.getKey());
+    }
+    return isRequest && !MissingArgumentFields.EMPTY_VALUES.contains(field.getValue())
+        ? "has a value in the field '%s', which the handler would ignore".formatted(field.getKey())
+        : null;
+  }
+
+  private static @Nullable String findMissingName(
+      Node.Bean bean, Map<String, JavaType> writtenFields, Map<?, ?> fields, Object skipped) {
+    for (Map.Entry<String, JavaType> written : writtenFields.entrySet()) {
+      String name = written.getKey();
+      if (!fields.containsKey(name)
+          && mayHoldValue(written.getValue(), skipped)
+          && bean.namesByAlias().entrySet().stream()
+              .noneMatch(
+                  alias -> alias.getValue().equals(name) && fields.containsKey(alias.getKey()))) {
+        return name;
+      }
+    }
+    return null;
+  }
+
+  /** A type that is not named here may have any JSON form but a boolean. */
+  private static boolean mayHoldValue(JavaType type, Object value) {
+    Class<?> wrapped = MethodType.methodType(type.getRawClass()).wrap().returnType();
+    boolean isBoolean = BOOLEANS.contains(value);
+    if (JsonTrees.NULL.equals(value)) {
+      return false;
+    } else if (wrapped == Boolean.class) {
+      return isBoolean;
+    } else if (Number.class.isAssignableFrom(wrapped)) {
+      return value instanceof JsonTrees.Literal && !isBoolean;
+    } else if (wrapped == String.class) {
+      return value instanceof String;
+    }
+    return !isBoolean && (!type.isCollectionLikeType() || value instanceof List<?>);
+  }
+}

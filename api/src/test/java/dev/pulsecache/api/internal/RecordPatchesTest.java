@@ -1,0 +1,117 @@
+package dev.pulsecache.api.internal;
+
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each case has a record of its own, because the check reads all classes of this file. */
+@SuppressWarnings({"OptionalEquality", "NullOptional"})
+class RecordPatchesTest {
+  private static <A> void declareFunction(
+      Class<A> type, BiFunction<Optional<String>, A, String> body) {
+    var _ =
+        UpdateFunction.of(
+            "patch",
+            Table.of("rows", String.class),
+            type,
+            Boolean.class,
+            (row, patch) -> new Update<>(body.apply(row, patch), true));
+  }
+
+  private static <A> void assertRefused(
+      Class<A> type, BiFunction<Optional<String>, A, String> body) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> declareFunction(type, body))
+        .withMessageContainingAll(".phone with null", "class with Optional fields");
+  }
+
+  record Direct(Optional<String> phone) {}
+
+  record Passed(Optional<String> name, Optional<String> phone) {}
+
+  record Nested(OptionalInt phone) {}
+
+  record Outer(List<Nested> entries) {}
+
+  record Captured(Optional<String> phone) {}
+
+  record SelfApplying(Optional<String> phone) {
+    String applyTo(String row) {
+      if (phone != null) {
+        if (phone.isPresent()) {
+          return phone.get();
+        }
+        return "";
+      }
+      return row;
+    }
+  }
+
+  private static String selectPhone(long id, Optional<String> name, Optional<String> phone) {
+    return phone == null ? name.orElse("") + id : phone.orElse("");
+  }
+
+  @Test
+  void refusesCodeThatTellsNullFromEmpty() {
+    assertRefused(
+        Direct.class, (row, patch) -> (patch.phone() == null ? row : patch.phone()).orElse(""));
+    assertRefused(Passed.class, (_, patch) -> selectPhone(1, patch.name(), patch.phone()));
+    assertRefused(SelfApplying.class, (row, patch) -> patch.applyTo(row.orElse("")));
+    assertRefused(
+        Outer.class,
+        (_, patch) ->
+            patch.entries().getFirst() instanceof Nested(OptionalInt phone) && phone != null
+                ? "set"
+                : "kept");
+    assertRefused(
+        Captured.class,
+        (_, patch) -> {
+          Optional<String> phone = patch.phone();
+          Supplier<String> supplier = () -> phone != null && phone.isEmpty() ? "cleared" : "kept";
+          return supplier.get();
+        });
+  }
+
+  record Ordinary(String name, Optional<String> phone) {}
+
+  @Test
+  void acceptsCodeThatTreatsNullAsEmptyOrTestsAnotherValue() {
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                declareFunction(
+                    Ordinary.class,
+                    (row, request) -> {
+                      Optional<String> phone =
+                          request.phone() == null ? Optional.empty() : request.phone();
+                      if (request.phone() == null || request.phone().isEmpty() || row == null) {
+                        return selectPhone(1, request.phone(), row);
+                      }
+                      return phone != null && phone.isPresent() && request.name() != null
+                          ? request.name()
+                          : request.phone().orElse("");
+                    }));
+  }
+
+  record Indirect(Optional<String> phone) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "The check follows no value through a parameter of another type",
+      withExceptions = AssertionError.class)
+  void refusesComparisonInGenericMethod() {
+    assertRefused(
+        Indirect.class, (row, patch) -> Objects.requireNonNullElse(patch.phone(), row).orElse(""));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.pulsecache.api.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.pulsecache.api.Codec;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A value of another version decodes to what its writer meant, or is refused. */
+class SkippedFieldsTest {
+  record Name(String name) {}
+
+  record Product(String name, int cents) {}
+
+  record Renamed(String name, @JsonAlias("cents") int priceCents) {}
+
+  record Extended(String name, int cents, @Nullable String currency) {}
+
+  @JsonIgnoreProperties("cents")
+  record Replaced(String name, int stock) {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Sparse(String name, @Nullable String note) {}
+
+  record Catalog(Map<String, List<Product>> shelves) {}
+
+  record RenamedCatalog(Map<String, List<Renamed>> shelves) {}
+
+  static final class ProductBean {
+    public @Nullable String name;
+    public int cents;
+  }
+
+  private static final Product CAKE = new Product("cake", 499);
+
+  @SuppressWarnings("unchecked")
+  private static byte[] encodeValue(Object value) {
+    return Codec.json((Class<Object>) value.getClass()).encode(value);
+  }
+
+  private static <T> T convertValue(Object value, Class<T> type) {
+    return Codec.json(type).decode(encodeValue(value));
+  }
+
+  @Test
+  void refusesFieldThatAnotherVersionHasRenamed() {
+    var renamed = new Renamed("cake", 499);
+
+    for (Map.Entry<Object, Class<?>> read :
+        List.<Map.Entry<Object, Class<?>>>of(
+            Map.entry(renamed, Product.class),
+            Map.entry(renamed, ProductBean.class),
+            Map.entry(new RenamedCatalog(Map.of("a", List.of(renamed))), Catalog.class))) {
+      assertThatThrownBy(() -> convertValue(read.getKey(), read.getValue()))
+          .isInstanceOf(TypeConflictException.class)
+          .hasMessageContainingAll("lacks the field 'cents'", "'priceCents'");
+    }
+  }
+
+  @Test
+  void readsAddedRemovedAndAliasedFields() {
+    var extended = new Extended("cake", 499, "EUR");
+
+    assertThat(convertValue(extended, Product.class)).isEqualTo(CAKE);
+    assertThat(convertValue(CAKE, Extended.class)).isEqualTo(new Extended("cake", 499, null));
+    assertThat(convertValue(extended, Renamed.class)).isEqualTo(new Renamed("cake", 499));
+    assertThat(convertValue(CAKE, Replaced.class)).isEqualTo(new Replaced("cake", 0));
+    assertThat(convertValue(CAKE, Sparse.class)).isEqualTo(new Sparse("cake", null));
+  }
+
+  @Test
+  void refusesRequestWithValueThatTheHandlerWouldIgnore() {
+    Codec<Product> codec = Codec.json(Product.class);
+
+    assertThatThrownBy(
+            () -> JsonCodec.decodeArgument(codec, encodeValue(new Extended("cake", 499, "EUR"))))
+        .isInstanceOf(TypeConflictException.class)
+        .hasMessageContaining("'currency'");
+    assertThat(JsonCodec.decodeArgument(codec, encodeValue(new Extended("cake", 499, null))))
+        .isEqualTo(CAKE);
+  }
+
+  record Retyped(String name, String price) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "A field with another name and JSON type looks like one removed and one added field",
+      withExceptions = AssertionError.class)
+  void refusesFieldThatAnotherVersionHasRenamedAndRetyped() {
+    assertThatThrownBy(() -> convertValue(new Retyped("cake", "4.99"), Product.class))
+        .isInstanceOf(TypeConflictException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A missing field decodes as zero, which adding a component relies on",
+      withExceptions = AssertionError.class)
+  void refusesValueThatLacksAPrimitiveField() {
+    assertThatThrownBy(() -> convertValue(new Name("cake"), Product.class))
+        .isInstanceOf(TypeConflictException.class);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.pulsecache.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BuildIdsTest {
+  @Test
+  void idDependsOnlyOnClassesAndEndpoints(@TempDir Path directory) throws IOException {
+    Path classes = Files.createDirectory(directory.resolve("classes"));
+    Files.writeString(classes.resolve("Shop.class"), "first");
+    Path jar = directory.resolve("shop.jar");
+    try (var output = new ZipOutputStream(Files.newOutputStream(jar))) {
+      for (String name : List.of("Shop.class", "build.properties")) {
+        output.putNextEntry(new ZipEntry(name));
+        output.write((name.equals("Shop.class") ? "first" : "time=1").getBytes(UTF_8));
+      }
+    }
+    String id = computeId(jar, "shop.get");
+
+    assertThat(computeId(classes, "shop.get")).isEqualTo(id);
+    assertThat(computeId(classes, "shop.list")).isNotEqualTo(id);
+    Files.writeString(classes.resolve("Shop.class"), "second");
+    assertThat(computeId(classes, "shop.get")).isNotEqualTo(id);
+  }
+
+  private static String computeId(Path entry, String endpointName) throws IOException {
+    return BuildIds.computeBuildId(List.of(entry.toUri().toURL()), List.of(endpointName));
+  }
+}
