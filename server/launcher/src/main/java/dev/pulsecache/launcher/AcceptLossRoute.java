@@ -6,6 +6,7 @@ import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.store.StoreNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 
@@ -13,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 public final class AcceptLossRoute {
   private static final String PATH = "/store/accept-loss";
   private static final String TRUST_PATH = "/store/trust-disk";
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_ATTEMPT_COUNT = 80;
 
   private AcceptLossRoute() {}
 
@@ -34,8 +37,32 @@ public final class AcceptLossRoute {
     }
   }
 
-  /** Returns false if no replica of {@code shard} was waiting for this decision. */
+  /**
+   * Returns false if no replica of {@code shard} was waiting for this decision. The replicas act
+   * only once all have been told, so a request that is refused leaves the shard unchanged.
+   */
   public static boolean acceptLoss(AdminClient client, ShardConfig shard)
+      throws IOException, InterruptedException {
+    if (!tellReplicas(client, shard)) {
+      return false;
+    }
+    // A replica that was still collecting its peers' statuses has ignored the first request.
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      Thread.sleep(RETRY_INTERVAL);
+      try {
+        if (!tellReplicas(client, shard)) {
+          return true;
+        }
+      } catch (IOException e) {
+        throw new IOException("the loss may have been accepted, and then: " + e.getMessage(), e);
+      }
+    }
+    throw new IOException(
+        "shard %d still waits, because its replicas do not all reach each other; it accepts the loss if they do within 10 s"
+            .formatted(shard.index()));
+  }
+
+  private static boolean tellReplicas(AdminClient client, ShardConfig shard)
       throws IOException, InterruptedException {
     boolean wasWaiting = false;
     for (ReplicaConfig replica : shard.replicas()) {

@@ -14,6 +14,7 @@ public final class PredecessorSilence {
   /** The latest contact of this replica and its voters, on the local clock. */
   private long lastVoterContactNs;
 
+  /** {@code monotonicNs} must be the clock of the leases, which no time daemon slews. */
   public PredecessorSilence(LongSupplier monotonicNs) {
     this.monotonicNs = monotonicNs;
     lastContactNs = monotonicNs.getAsLong();

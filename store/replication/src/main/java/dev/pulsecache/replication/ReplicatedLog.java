@@ -60,10 +60,11 @@ public interface ReplicatedLog extends AutoCloseable {
   default void permitCreation() {}
 
   /**
-   * Trusts the local disk, if the group waits because a majority of its disks are lost. Once a
-   * majority is trusted, it continues with the most advanced log of all members. Thread-safe.
+   * Agrees to continue with the most advanced log of all members, if the group waits because a
+   * majority of its disks are lost. It has no effect unless every member is called within about 10
+   * s. Thread-safe.
    *
-   * @return whether the group was waiting for that
+   * @return whether this replica was waiting for that
    */
   default CompletableFuture<Boolean> acceptLoss() {
     return CompletableFuture.completedFuture(false);
@@ -168,6 +169,15 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the version of the data directory. Thread-safe. */
   default ClusterVersion getClusterVersion() {
     return ClusterVersion.LATEST;
+  }
+
+  /**
+   * Returns the version that this process may pass on. It includes that of the data directory only
+   * once the directory is known to be the group's, which {@link
+   * StateMachine#onClusterVersionRaised} reports.
+   */
+  default ClusterVersion getConfirmedVersion() {
+    return getClusterVersion();
   }
 
   /** Returns the latest version that the last connected process of every member supports. */

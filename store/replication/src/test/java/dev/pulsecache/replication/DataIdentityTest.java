@@ -6,6 +6,7 @@ import dev.pulsecache.transport.ChannelFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -207,6 +208,33 @@ class DataIdentityTest extends GroupTestBase {
     group.startAll();
 
     group.waitForValues("first", "on a and b only");
+  }
+
+  /** It has caught up with a log that was still empty, and has missed every write. */
+  @Test
+  void emptyDiskFromTheCreationDoesNotStandInForTwoUnmountedOnes() throws IOException {
+    group.startReplica("c");
+    group.stopAll();
+    Files.delete(group.getDataDirectory("c").resolve("incomplete"));
+
+    IDS.forEach(group::isolateReplica);
+    for (String id : IDS) {
+      group.startReplica(id).withdrawCreation();
+    }
+    group.healPartition();
+
+    group.assertRefusalToRun();
+  }
+
+  @Test
+  void closesItsDirectoryToOtherUsers() throws IOException {
+    Path path = Files.createDirectory(group.getDataDirectory("a"));
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    group.startReplica("a");
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .isEqualTo("rwx------");
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.pulsecache.replication;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,14 +141,6 @@ class GroupGrowthTest extends GroupTestBase {
   }
 
   private void finalizeUpgrade() {
-    for (TestReplica replica : group.getReplicas()) {
-      replica
-          .callLog(
-              log -> {
-                log.raiseClusterVersion(ClusterVersion.V2);
-                return completedFuture(true);
-              })
-          .join();
-    }
+    group.raiseClusterVersion(ClusterVersion.V2);
   }
 }

@@ -70,10 +70,7 @@ class SyncRecordTest extends GroupTestBase {
     restoreDisks(oldDisks);
     group.assertRefusalToRun();
 
-    for (String id : List.of("a", "b")) {
-      Files.deleteIfExists(group.getDataDirectory(id).resolve("incomplete"));
-    }
-    group.startAll();
+    group.acceptLoss();
     assertRestartKeeps("first");
   }
 
@@ -181,7 +178,7 @@ class SyncRecordTest extends GroupTestBase {
     group.groupId = "first";
 
     group.assertRefusalToRun();
-    acceptLoss();
+    group.acceptLoss();
     assertRestartKeeps("first");
   }
 
@@ -320,7 +317,7 @@ class SyncRecordTest extends GroupTestBase {
     }
     group.assertRefusalToRun();
 
-    acceptLoss();
+    group.acceptLoss();
 
     assertRestartKeeps("first");
   }
@@ -344,12 +341,6 @@ class SyncRecordTest extends GroupTestBase {
     Map<String, Path> currentDisks = backUpDisks(List.of("a", "b"));
     restoreDisks(oldDisks);
     return currentDisks;
-  }
-
-  private void acceptLoss() throws IOException {
-    assertThat(group.getReplicas().stream().map(replica -> replica.log.acceptLoss().join()))
-        .contains(true);
-    group.startAll();
   }
 
   /** Runs the stopped replicas as with a cluster file at another path. */

@@ -1,6 +1,5 @@
 package dev.pulsecache.replication;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,8 +7,8 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.disk.DiskProof;
-import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.DevelopmentCertificates;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -94,6 +94,23 @@ public final class TestGroup implements AutoCloseable {
             id,
             new InetSocketAddress(
                 InetAddress.getByAddress(previous.getHostString(), host), previous.getPort())));
+    getReplicas().forEach(replica -> replica.log.updateMembers(getMembers()));
+  }
+
+  /** Lists the host names of {@code other}, which resolve to this group's own addresses. */
+  void copyHostNames(TestGroup other) throws IOException {
+    for (Member member : other.getMembers()) {
+      members.put(member.id(), member);
+      moveHostName(member.id());
+    }
+  }
+
+  /**
+   * Makes this group resolve the name of {@code id} to the address that it has in {@code other}.
+   */
+  void resolveAs(String id, TestGroup other) {
+    members.put(id, other.members.get(id));
+    getReplicas().forEach(replica -> replica.log.updateMembers(getMembers()));
   }
 
   /** Makes the replicas that start later belong to the state directory {@code name}. */
@@ -159,10 +176,7 @@ public final class TestGroup implements AutoCloseable {
 
   /** Deletes what the stopped replica {@code id} has left in its host's memory. */
   void rebootHost(String id) throws IOException {
-    List<String> lines = Files.readAllLines(getDataDirectory(id).resolve("identity"));
-    String startIds =
-        lines.stream().filter(line -> line.startsWith("start")).collect(joining("\n"));
-    Files.delete(DiskProof.getFile(StartIds.parseLines(startIds)));
+    DiskProof.deleteFiles(getDataDirectory(id));
   }
 
   Path getSyncRecordFile(String id) {
@@ -220,6 +234,28 @@ public final class TestGroup implements AutoCloseable {
   void stopAll() {
     getReplicas().forEach(TestReplica::close);
     replicas.keySet().forEach(this::stopReplica);
+  }
+
+  void raiseClusterVersion(ClusterVersion version) {
+    for (TestReplica replica : getReplicas()) {
+      replica
+          .callLog(
+              log -> {
+                log.raiseClusterVersion(version);
+                return CompletableFuture.completedFuture(true);
+              })
+          .join();
+    }
+  }
+
+  /** Tells every replica, as pulse store accept-loss does, and waits until all are ready. */
+  void acceptLoss() {
+    waitUntil(() -> getReplicas().stream().anyMatch(replica -> replica.log.acceptLoss().join()));
+    waitUntil(
+        () -> {
+          getReplicas().forEach(replica -> replica.log.acceptLoss().join());
+          return getReplicas().stream().allMatch(replica -> replica.log.isReady());
+        });
   }
 
   void isolateReplica(String id) {

@@ -114,7 +114,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     loop.execute(
         () -> {
           transport.setClusterVersionListener(log::raiseClusterVersion);
-          transport.raiseClusterVersion(log.getClusterVersion());
+          transport.raiseClusterVersion(log.getConfirmedVersion());
           layoutSync.start(
               log::getSupportedVersion, () -> replica.runOrStop(replica::handlePeerLayouts));
         });

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pulsecache.config.PrivateFiles;
 import dev.pulsecache.protocol.ClusterVersion;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class DataDirectory implements Closeable {
   private static final String SUPERSEDED_PREFIX = "superseded-";
   private static final String ID_FILE_NAME = "directory-id";
   private static final String INCOMPLETE_FILE_NAME = "incomplete";
+  private static final String JOINED_FILE_NAME = "joined";
   private static final String CHECKSUM_KEY = "crc32c=";
   private static final String MEMBERS_KEY = "members=";
   private static final String DATA_FILE_PATTERN = "(log|snapshot)-\\d{10}";
@@ -48,6 +50,7 @@ public final class DataDirectory implements Closeable {
   private final String localId;
   private volatile List<String> memberIds;
   private volatile StartIds startIds = StartIds.EMPTY;
+  private volatile @Nullable UUID joinedId;
   private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
   /** Creates {@code path} if necessary and locks it against other processes. */
@@ -58,6 +61,7 @@ public final class DataDirectory implements Closeable {
     this.localId = localId;
     this.memberIds = memberIds;
     createDirectoryDurably(this.path);
+    PrivateFiles.restrictDirectory(this.path);
     lockChannel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     try {
       if (lockChannel.tryLock() == null) {
@@ -91,7 +95,11 @@ public final class DataDirectory implements Closeable {
    * {@code path}, or 0 if that is unknown.
    */
   public static long readStartNumber(Path path) throws IOException {
-    return StartIds.findStartNumber(readIdentityOrEmpty(path));
+    return readLocalStartIds(path).getStartNumber();
+  }
+
+  static StartIds readLocalStartIds(Path path) throws IOException {
+    return StartIds.findLocalIds(readIdentityOrEmpty(path));
   }
 
   /** Returns the group id of the data in {@code path}, or an empty string if that is unknown. */
@@ -157,6 +165,23 @@ public final class DataDirectory implements Closeable {
   public void writeStartIds(StartIds newIds) throws IOException {
     startIds = newIds;
     writeIdentity();
+  }
+
+  /**
+   * Returns the id of the last start that has taken part in Raft on this data, or null if that is
+   * unknown. A quorum had stored that id, and this data has the ids which that quorum knew.
+   */
+  public @Nullable UUID getJoinedId() {
+    return joinedId;
+  }
+
+  /** Makes the latest start the {@linkplain #getJoinedId joined} one, durably. */
+  public void recordJoin() throws IOException {
+    UUID startId = startIds.localIds().getLast();
+    renameDurably(
+        Files.writeString(getTemporaryPath(JOINED_FILE_NAME), appendChecksum(startId + "\n")),
+        resolveFile(JOINED_FILE_NAME));
+    joinedId = startId;
   }
 
   /** Returns the members that form majorities. The configuration may have added more. */
@@ -230,6 +255,10 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  Path getLocation() {
+    return path;
+  }
+
   Path resolveFile(String name) {
     try {
       checkLocation();
@@ -266,6 +295,9 @@ public final class DataDirectory implements Closeable {
     Path file = getIdentityPath();
     if (Files.exists(file)) {
       checkIdentity(file);
+      Path joinedFile = resolveFile(JOINED_FILE_NAME);
+      joinedId =
+          Files.exists(joinedFile) ? UUID.fromString(readIdentity(joinedFile).strip()) : null;
     } else if (listFiles(DATA_FILE_PATTERN).isEmpty()) {
       markIncomplete();
       writeIdentity();
@@ -293,11 +325,17 @@ public final class DataDirectory implements Closeable {
     for (Path file :
         listFiles(
             String.join(
-                "|", "identity", SyncMark.FILE_NAME, StartHistory.FILE_NAME, DATA_FILE_PATTERN))) {
+                "|",
+                "identity",
+                JOINED_FILE_NAME,
+                SyncMark.FILE_NAME,
+                StartHistory.FILE_NAME,
+                DATA_FILE_PATTERN))) {
       Files.move(file, quarantine.resolve(file.getFileName()));
     }
     syncPath(quarantine);
     syncPath(path);
+    joinedId = null;
     writeStartIds(StartIds.EMPTY);
     return quarantine;
   }

@@ -1,5 +1,7 @@
 package dev.pulsecache.replication.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,7 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +27,20 @@ import org.slf4j.LoggerFactory;
  * a time.
  *
  * <p>The file is named after the process's start id. It exists only from the moment at which that
- * process is known to have everything that its predecessors acknowledged.
+ * process is known to have everything that its predecessors acknowledged. A hard link to it is
+ * named after the data directory, and so also exposes a copy from before that start.
  */
 public final class DiskProof implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(DiskProof.class);
   private static final Path DIRECTORY = Path.of("/dev/shm");
+
+  /** What the host's memory shows about a data directory. */
+  public enum Finding {
+    PROVEN,
+    /** The data ends before a sync that its replica has made. */
+    BEHIND,
+    UNKNOWN
+  }
 
   private @Nullable FileChannel channel;
 
@@ -35,20 +49,22 @@ public final class DiskProof implements Closeable {
     return DIRECTORY.resolve("pulse-cache-" + startIds.localIds().getLast());
   }
 
-  /**
-   * Returns whether the proof of the latest start on {@code directory} is not ahead of {@code
-   * state}.
-   */
-  public static boolean provesState(DataDirectory directory, StoredState state) throws IOException {
+  /** Compares {@code state}, which {@code directory} holds, with the host's memory. */
+  public static Finding checkState(DataDirectory directory, StoredState state) throws IOException {
     StartIds startIds = directory.getStartIds();
-    if (startIds.localIds().isEmpty() || !Files.isReadable(getFile(startIds))) {
-      return false;
+    if (startIds.localIds().isEmpty()) {
+      return Finding.UNKNOWN;
     }
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(getFile(startIds)));
-    return content.remaining() == SyncPosition.BYTES
-        && !new SyncPosition(
-                startIds.getStartNumber(), state.lastGeneration(), state.lastSegmentBytes())
-            .isBefore(SyncPosition.readFrom(content));
+    var position =
+        new SyncPosition(
+            startIds.getStartNumber(), state.lastGeneration(), state.lastSegmentBytes());
+    SyncPosition proven = readPosition(getFile(startIds));
+    if (Stream.of(proven, readPosition(getLink(directory.getLocation())))
+        .filter(Objects::nonNull)
+        .anyMatch(position::isBefore)) {
+      return Finding.BEHIND;
+    }
+    return proven == null ? Finding.UNKNOWN : Finding.PROVEN;
   }
 
   /** Creates the file, unless this process has. A failure only costs the next start its proof. */
@@ -72,9 +88,36 @@ public final class DiskProof implements Closeable {
     }
   }
 
+  /**
+   * Points the directory's link at the file of its latest start, if this process has created it.
+   */
+  void linkFile(DataDirectory directory) {
+    if (channel == null) {
+      return;
+    }
+    Path file = getFile(directory.getStartIds());
+    Path temporaryLink = Path.of(file + ".tmp");
+    try {
+      Files.move(
+          Files.createLink(temporaryLink, file), getLink(directory.getLocation()), ATOMIC_MOVE);
+      Files.deleteIfExists(temporaryLink); // A rename onto a link to the same file does nothing.
+    } catch (IOException e) {
+      logger.warn(
+          "Cannot link {}, so it exposes fewer old copies of {}: {}",
+          file,
+          directory,
+          e.toString());
+    }
+  }
+
+  /** Deletes what the stopped replica of {@code dataDirectory} has left in the host's memory. */
+  public static void deleteFiles(Path dataDirectory) throws IOException {
+    Files.deleteIfExists(getLink(dataDirectory));
+    deleteFile(DataDirectory.readLocalStartIds(dataDirectory));
+  }
+
   /** Deletes the file of an earlier start, which the peers no longer accept. */
-  void deleteFile(StartIds previousIds) throws IOException {
-    close();
+  static void deleteFile(StartIds previousIds) {
     if (!previousIds.localIds().isEmpty()) {
       var _ = getFile(previousIds).toFile().delete();
     }
@@ -86,6 +129,21 @@ public final class DiskProof implements Closeable {
       position.writeTo(content);
       channel.write(content.flip(), 0);
     }
+  }
+
+  /** The name includes the path, because a copy that runs elsewhere has the same directory id. */
+  private static Path getLink(Path dataDirectory) throws IOException {
+    String name =
+        DataDirectory.readDirectoryId(dataDirectory)
+            + " "
+            + dataDirectory.toAbsolutePath().normalize();
+    return DIRECTORY.resolve("pulse-cache-latest-" + UUID.nameUUIDFromBytes(name.getBytes(UTF_8)));
+  }
+
+  private static @Nullable SyncPosition readPosition(Path file) throws IOException {
+    ByteBuffer content =
+        ByteBuffer.wrap(Files.isReadable(file) ? Files.readAllBytes(file) : new byte[0]);
+    return content.remaining() == SyncPosition.BYTES ? SyncPosition.readFrom(content) : null;
   }
 
   @Override

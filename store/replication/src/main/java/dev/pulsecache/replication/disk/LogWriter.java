@@ -136,6 +136,14 @@ public final class LogWriter implements Closeable {
     }
   }
 
+  /** Call this before {@code newIds} are stored, so that a crash leaves a proof of either start. */
+  public synchronized void prepareStart(StartIds newIds, boolean isProven) throws IOException {
+    proof.close();
+    if (isProven) {
+      proof.createFile(newIds, getPosition(newIds));
+    }
+  }
+
   /**
    * Updates the {@link StartHistory} and the {@link SyncRecord} after the start ids have changed
    * from {@code previousIds}.
@@ -149,12 +157,13 @@ public final class LogWriter implements Closeable {
         new StartHistory.Start(directory.getStartIds().getStartNumber(), getPosition(previousIds));
     StartHistory.updateStarts(directory, isDataLost ? null : start, syncRecord.readPosition());
     syncRecord.recordStart(getPosition(directory.getStartIds()), directory);
-    proof.deleteFile(previousIds);
+    DiskProof.deleteFile(previousIds);
   }
 
   /** Records that the log lacks nothing that its replica has ever acknowledged. */
   public synchronized void recordProof() throws IOException {
     proof.createFile(directory.getStartIds(), getPosition(directory.getStartIds()));
+    proof.linkFile(directory);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.pulsecache.replication.disk;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +37,10 @@ public record StartIds(List<UUID> localIds, Map<String, UUID> peerIds) {
     return new StartIds(localIds, peerIds);
   }
 
-  /** Returns the high half of the latest local id among the lines of {@code text}, or 0. */
-  static long findStartNumber(String text) {
-    return text.lines()
-        .filter(line -> line.startsWith(LOCAL_KEY + "="))
-        .mapToLong(line -> parseLines(line).getStartNumber())
-        .max()
-        .orElse(0);
+  /** Returns the local ids among the lines of {@code text}. */
+  static StartIds findLocalIds(String text) {
+    return parseLines(
+        text.lines().filter(line -> line.startsWith(LOCAL_KEY + "=")).collect(joining("\n")));
   }
 
   public long getStartNumber() {

@@ -99,11 +99,13 @@ public final class SyncRecord implements Closeable {
     }
   }
 
-  /** Deletes the record of a stopped replica, whose next start then trusts its data as it is. */
+  /** Deletes the records of a stopped replica, whose next start then trusts its data as it is. */
   public static void deleteRecord(Path file, Path dataDirectory) throws IOException {
     Files.deleteIfExists(dataDirectory.resolve(MARKER_FILE_NAME));
     Files.deleteIfExists(file);
     Files.deleteIfExists(getStartCopy(file));
+    Files.deleteIfExists(CommitRecord.getFile(file));
+    DiskProof.deleteFiles(dataDirectory);
   }
 
   @Nullable SyncPosition readPosition() throws IOException {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ReplicatedLog;
+import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.FramedConnection;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireFormatException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleState;
@@ -25,19 +27,26 @@ import org.jspecify.annotations.Nullable;
  * a handshake, and an empty frame is a keepalive.
  */
 final class PeerConnection extends FramedConnection<Consumer<ByteBuf>> {
-  private static final int HEADER_BYTES = 8;
-  private static final int MAX_HANDSHAKE_BYTES = 4096;
+  static final int HEADER_BYTES = 8;
+  static final int MAX_HANDSHAKE_BYTES = 4096;
   private static final int MAX_MESSAGE_BYTES = ReplicatedLog.MAX_ENTRY_BYTES + (2 << 20);
   private static final int KEEPALIVE_INTERVAL_MS = 1000;
-  private static final int TIMEOUT_MS = 5000;
+  static final int TIMEOUT_MS = 5000;
   private static final int CONGESTION_BYTES = 512 << 10;
 
   private final PeerNetwork network;
+  private final Channel channel;
   private ClusterVersion handshakeVersion = ClusterVersion.OLDEST;
 
-  private PeerConnection(PeerNetwork network, IoLoop loop) {
+  /** Whether an {@link AddressCheck} has started. The input stays unread until it has ended. */
+  private boolean isAddressRequested;
+
+  private boolean isAddressConfirmed;
+
+  private PeerConnection(PeerNetwork network, IoLoop loop, Channel channel) {
     super(loop, "an unidentified replica", 3 * MAX_MESSAGE_BYTES);
     this.network = network;
+    this.channel = channel;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A close future does not fail.
@@ -46,7 +55,7 @@ final class PeerConnection extends FramedConnection<Consumer<ByteBuf>> {
     channel
         .pipeline()
         .addLast(new IdleStateHandler(TIMEOUT_MS, KEEPALIVE_INTERVAL_MS, 0, TimeUnit.MILLISECONDS));
-    var connection = new PeerConnection(network, loop);
+    var connection = new PeerConnection(network, loop, channel);
     connection.attachChannel(channel);
     channel.closeFuture().addListener(_ -> connection.close("the channel is closed"));
   }
@@ -67,8 +76,49 @@ final class PeerConnection extends FramedConnection<Consumer<ByteBuf>> {
       close("the cluster version has risen, so the peer must check a new handshake");
       return null;
     }
+    int startIndex = input.readerIndex();
     ByteBuf body = readBody(input, MAX_HANDSHAKE_BYTES);
-    return body == null ? null : network.identifyPeer(body.toString(UTF_8));
+    if (body == null) {
+      return null;
+    }
+    String handshake = body.toString(UTF_8);
+    String peerId = network.identifyPeer(handshake);
+    if (isAddressConfirmed
+        || peerId.equals(channel.attr(ChannelFactory.PEER_ID).get())
+        || network.isKnownProcess(peerId, handshake)) {
+      return peerId;
+    }
+    input.readerIndex(startIndex);
+    if (!isAddressRequested) {
+      isAddressRequested = true;
+      var _ =
+          network
+              .fetchHandshake(peerId)
+              .thenAcceptAsync(
+                  answer -> finishAddressCheck(peerId, answer.equals(handshake)), loop);
+    }
+    return null;
+  }
+
+  private void finishAddressCheck(String peerId, boolean isSameProcess) {
+    if (!isOpen()) {
+      return;
+    }
+    if (isSameProcess) {
+      isAddressConfirmed = true;
+      ChannelHandlerContext context = channel.pipeline().context(this);
+      try {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+      } catch (Exception e) {
+        exceptionCaught(context, e);
+      }
+    } else {
+      network.reportFailure(
+          new WireFormatException(
+              "the process that connects as %s from %s does not answer on that member's raft address; it may belong to another deployment"
+                  .formatted(peerId, channel.remoteAddress())));
+      close("its address is not confirmed");
+    }
   }
 
   @Override

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +42,8 @@ import org.slf4j.LoggerFactory;
  * after a message from its successor. A peer must report the address that is configured for its id,
  * and no start id older than the latest known one. Both exclude a replica that has been replaced.
  * If that replica restarts, it has no start id, so such a process never displaces a connected,
- * current one.
+ * current one. A process that has opened the connection, and whose start id is not the known one,
+ * must also pass an {@link AddressCheck}.
  *
  * <p>The handshake names the replication version of the sender's {@link ClusterVersion}, which a
  * release without support for it refuses. A {@link VersionMessage} follows. Confined to the event
@@ -69,12 +71,17 @@ public final class PeerNetwork {
       return false;
     }
 
+    /** Returns the latest start id of {@code peerId} that this replica knows. */
+    default @Nullable UUID findPeerStartId(String peerId) {
+      return null;
+    }
+
     default ClusterVersion getClusterVersion() {
       return ClusterVersion.OLDEST;
     }
 
-    /** A peer has announced a later {@code version}. Precedes that peer's data of that version. */
-    default void onClusterVersion(ClusterVersion version) {}
+    /** Precedes the peer's data of {@code version}. The peer's disk may still be a foreign one. */
+    default void onClusterVersion(String peerId, ClusterVersion version) {}
 
     /** Precedes the messages of each connection. Messages sent earlier may have been lost. */
     void onConnected(String peerId);
@@ -103,6 +110,7 @@ public final class PeerNetwork {
 
   private final ChannelGroup channels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
+  private final UUID processId = UUID.randomUUID();
   private long failureCount;
 
   public PeerNetwork(
@@ -223,7 +231,7 @@ public final class PeerNetwork {
     return supportedVersions.getOrDefault(peerId, ClusterVersion.OLDEST);
   }
 
-  /** Announces the listener's raised version, and disconnects the peers that may lack support. */
+  /** Announces the listener's changed version, and disconnects the peers that may lack support. */
   public void announceVersion() {
     for (PeerConnection connection : List.copyOf(connections.values())) {
       if (getSupportedVersion(connection.getPeerId()).isAtLeast(getClusterVersion())) {
@@ -259,13 +267,35 @@ public final class PeerNetwork {
         "\n",
         formatHandshake(getClusterVersion(), getLocalMember()),
         Objects.toString(listener.getStartId(), ""),
-        channelFactory.getStateDirectoryId());
+        // The last line tells processes without a start id apart. Earlier versions have none.
+        channelFactory.getStateDirectoryId()
+            + (getClusterVersion().isAtLeast(ClusterVersion.V3) ? "\n" + processId : ""));
+  }
+
+  /** Returns whether the {@code handshake} of {@code peerId} has its latest known start id. */
+  boolean isKnownProcess(String peerId, String handshake) {
+    UUID startId = listener.findPeerStartId(peerId);
+    return startId != null && startId.toString().equals(handshake.split("\n", -1)[1]);
+  }
+
+  /** See {@link AddressCheck}. */
+  CompletableFuture<String> fetchHandshake(String peerId) {
+    var handshake = new CompletableFuture<String>();
+    try {
+      connectPeer(
+          requireNonNull(members.get(peerId)),
+          channel -> AddressCheck.attachTo(channel, handshake));
+    } catch (ChannelException e) {
+      reportFailure(e);
+      handshake.complete("");
+    }
+    return handshake;
   }
 
   String identifyPeer(String handshake) {
-    String[] lines = handshake.split("\n", 3);
+    String[] lines = handshake.split("\n", -1);
     for (Member member : members.values()) {
-      if (lines.length == 3
+      if (lines.length >= 3
           && !member.id().equals(localId)
           && Arrays.stream(ClusterVersion.values())
               .anyMatch(version -> formatHandshake(version, member).equals(lines[0]))) {
@@ -333,9 +363,7 @@ public final class PeerNetwork {
       return;
     }
     supportedVersions.put(peerId, versions.supportedVersion());
-    if (!getClusterVersion().isAtLeast(versions.currentVersion())) {
-      listener.onClusterVersion(versions.currentVersion());
-    }
+    listener.onClusterVersion(peerId, versions.currentVersion());
   }
 
   void reportPartialMessage(String peerId) {

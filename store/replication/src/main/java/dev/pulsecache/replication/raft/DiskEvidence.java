@@ -1,17 +1,21 @@
 package dev.pulsecache.replication.raft;
 
 import dev.pulsecache.replication.disk.SyncRecord.Comparison;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that shows whether a starting replica's data is its latest, and the one decision that
  * follows from it. It does no I/O.
  *
- * <p>Each replica judges only its own data. It accepts a peer's evidence if the peer's data is
- * known to a second member, so one foreign directory never displaces another. The wall clock orders
- * unrelated start ids, and decides only between discarding data and waiting for the operator.
+ * <p>Current disks never {@linkplain ReplicaStatus#conflictsWith conflict}, so they are part of a
+ * <i>consistent majority</i>: one without a conflict among its members. A replica keeps its data if
+ * it conflicts with no such majority, and sets it aside if it conflicts with all. Otherwise the
+ * operator must decide. See journal/one-history-per-shard.md.
  *
  * <p>A peer that does not answer may have formed a majority with an earlier process of this
  * replica. Every majority has a member in common with a majority of {@linkplain
@@ -27,9 +31,9 @@ record DiskEvidence(
     CURRENT,
     /** The data is part of the group's history, but may lack entries that it had acknowledged. */
     INCOMPLETE,
-    /** The group has continued without the data. */
+    /** The group has continued without the data, or the data has run elsewhere. */
     SUPERSEDED,
-    /** No peer knows the data, but it may be newer than theirs. */
+    /** The data conflicts with that of a peer, and either may be the group's. */
     CONFLICTING,
     /** More peers must answer. */
     UNDECIDED
@@ -49,24 +53,43 @@ record DiskEvidence(
 
   /**
    * Returns the peers whose statuses bound all that the group has committed or voted for, or null
-   * if too few have answered. Until the local data is verified, every answer is evidence about it.
+   * if too few have answered. A replica makes progress only if it and all of them are verified, and
+   * then no two of them conflict. Until then, every answer is evidence about the local data.
    */
   @Nullable List<ReplicaStatus> findQuorum() {
-    List<ReplicaStatus> witnesses =
-        peers.stream()
-            .filter(peer -> peer.isWitness() && (peer.isVerified() || !local.isVerified()))
-            .toList();
-    if (witnesses.size() + (local.isWitness() ? 1 : 0) <= memberCount / 2) {
-      return hasEveryPeer() ? peers : null;
+    if (!local.isVerified()) {
+      return hasEveryPeer()
+              || streamMembers().filter(ReplicaStatus::isWitness).count() > memberCount / 2
+          ? peers
+          : null;
     }
-    return !local.isVerified()
-            || (hasEveryPeer() && peers.stream().allMatch(ReplicaStatus::isVerified))
-        ? peers
-        : witnesses;
+    boolean areAllVerified = peers.stream().allMatch(ReplicaStatus::isVerified);
+    if (hasEveryPeer() && areAllVerified && listConflictingIds().isEmpty()) {
+      return peers;
+    }
+    List<List<ReplicaStatus>> majorities =
+        listConsistentMajorities(member -> member.isWitness() && member.isVerified());
+    if (majorities.size() == 1 && !local.conflictsWithAny(majorities.getFirst())) {
+      return peers.stream().filter(majorities.getFirst()::contains).toList();
+    }
+    return hasEveryPeer() && !areAllVerified ? peers : null;
   }
 
-  private boolean hasEveryPeer() {
-    return peers.size() == memberCount - 1;
+  /** Returns the members that conflict with another, each with the ids of those others. */
+  List<String> listConflictingIds() {
+    return streamMembers()
+        .filter(member -> member.conflictsWithAny(streamMembers().toList()))
+        .map(
+            member ->
+                member.getMemberId()
+                    + " with "
+                    + streamMembers()
+                        .filter(member::conflictsWith)
+                        .map(ReplicaStatus::getMemberId)
+                        .sorted()
+                        .toList())
+        .sorted()
+        .toList();
   }
 
   /**
@@ -76,8 +99,7 @@ record DiskEvidence(
   long getWitnessedIndex() {
     IncarnationHandshake.State own = local.registration();
     return peers.stream()
-        .filter(peer -> peer.registration().knowsDataOf(own))
-        .filter(peer -> !own.knowsSuccessorOf(peer.registration()))
+        .filter(peer -> peer.registration().knowsDataOf(own) && !peer.conflictsWith(local))
         .mapToLong(peer -> peer.peerIndexes().getIndex(own.memberId()))
         .max()
         .orElse(0);
@@ -85,37 +107,127 @@ record DiskEvidence(
 
   /** Decides whether the data belongs to the group's history, however much of its end it lacks. */
   private Verdict checkLineage() {
-    IncarnationHandshake.State own = local.registration();
-    List<IncarnationHandshake.State> states =
-        peers.stream().map(ReplicaStatus::registration).toList();
-    if (local.lastEntry().index() == 0) {
+    if (!local.hasHistory()) {
       return Verdict.CURRENT;
     }
     if (syncRecord == Comparison.DATA_FORKED && peers.stream().anyMatch(this::hasOriginalData)) {
       return Verdict.SUPERSEDED;
     }
-    boolean isGroupRunning =
-        peers.stream().filter(ReplicaStatus::recovered).count() > memberCount / 2;
+    List<List<ReplicaStatus>> majorities = listConsistentMajorities(ReplicaStatus::recovered);
+    if (!majorities.isEmpty()) {
+      return compareWithMajorities(majorities);
+    }
+    if (isKnownToBeOld(local)) {
+      return Verdict.SUPERSEDED;
+    }
     if (hasEveryPeer()
-        && !isGroupRunning
-        && states.stream().allMatch(peer -> peer.findStartIdOf(own) == null)) {
+        && !local.conflictsWithAny(peers)
+        && peers.stream()
+            .allMatch(peer -> peer.registration().findStartIdOf(local.registration()) == null)) {
       // Every peer is empty, or has the data of a release without start ids.
       return local.logTail().compareWith(peers.stream().map(ReplicaStatus::logTail).toList());
     }
-    for (IncarnationHandshake.State peer : states) {
-      if (peer.knowsSuccessorOf(own)
-          && (own.knowsDataOf(peer)
-              || states.stream().anyMatch(other -> other.knowsDataOf(peer)))) {
-        return Verdict.SUPERSEDED;
-      }
+    majorities = listTrustedMajorities();
+    if (!hasEveryPeer()
+        && listConsistentMajorities(member -> member.isWitness() && !isKnownToBeOld(member))
+            .isEmpty()) {
+      return Verdict.UNDECIDED;
     }
-    if (states.stream().anyMatch(peer -> peer.knowsDataOf(own))) {
-      // A missing peer might confirm one that knows a successor.
-      return hasEveryPeer() || states.stream().noneMatch(peer -> peer.knowsSuccessorOf(own))
-          ? Verdict.CURRENT
-          : Verdict.UNDECIDED;
+    if (!majorities.isEmpty()) {
+      return compareWithMajorities(majorities);
     }
-    return isGroupRunning ? Verdict.SUPERSEDED : Verdict.CONFLICTING;
+    if (!local.conflictsWithAny(peers)) {
+      return Verdict.CURRENT;
+    }
+    boolean isExposed =
+        syncRecord == Comparison.DATA_BEHIND || syncRecord == Comparison.DATA_FORKED;
+    return isExposed && local.conflictsWithAny(peers.stream().filter(this::isTrusted).toList())
+        ? Verdict.SUPERSEDED
+        : Verdict.CONFLICTING;
+  }
+
+  private Verdict compareWithMajorities(List<List<ReplicaStatus>> majorities) {
+    if (majorities.stream().noneMatch(local::conflictsWithAny)) {
+      return Verdict.CURRENT;
+    }
+    return majorities.stream()
+            .allMatch(majority -> local.conflictsWithAny(majority) && !mayBeRolledBack(majority))
+        ? Verdict.SUPERSEDED
+        : Verdict.CONFLICTING;
+  }
+
+  /**
+   * Returns whether the local disk may be the only current one. A later store's disk beside a
+   * current majority has the same bytes, unless a sync record or a witness tells them apart.
+   */
+  private boolean mayBeRolledBack(List<ReplicaStatus> majority) {
+    IncarnationHandshake.State own = local.registration();
+    return local.complete()
+        && majority.stream()
+            .filter(local::conflictsWith)
+            .allMatch(
+                member ->
+                    !member.isWitness()
+                        && own.knowsSuccessorOf(member.registration())
+                        && !member.registration().knowsSuccessorOf(own));
+  }
+
+  /**
+   * Members that have missed some starts can belong to two. A witness in one excludes the other.
+   */
+  private List<List<ReplicaStatus>> listTrustedMajorities() {
+    List<IncarnationHandshake.State> witnesses =
+        listConsistentMajorities(this::isTrusted).stream()
+            .flatMap(List::stream)
+            .filter(ReplicaStatus::isWitness)
+            .map(ReplicaStatus::registration)
+            .toList();
+    return listConsistentMajorities(
+        member ->
+            isTrusted(member)
+                && (member.isWitness()
+                    || witnesses.stream()
+                        .noneMatch(witness -> witness.knowsSuccessorOf(member.registration()))));
+  }
+
+  private boolean isTrusted(ReplicaStatus member) {
+    return member.complete() && member.hasHistory() && !isKnownToBeOld(member);
+  }
+
+  /** A disk whose last start {@code member} knows has not run elsewhere, so its claims are true. */
+  private boolean isKnownToBeOld(ReplicaStatus member) {
+    IncarnationHandshake.State state = member.registration();
+    return streamMembers()
+        .map(ReplicaStatus::registration)
+        .anyMatch(other -> other.knowsSuccessorOf(state) && state.knowsLastStartOf(other));
+  }
+
+  /** Returns the majorities of {@code filter}'s members to which no other can be added. */
+  private List<List<ReplicaStatus>> listConsistentMajorities(Predicate<ReplicaStatus> filter) {
+    List<ReplicaStatus> candidates = streamMembers().filter(filter).toList();
+    List<List<ReplicaStatus>> subsets = new ArrayList<>(List.of(List.of()));
+    for (ReplicaStatus candidate : candidates) {
+      subsets.addAll(
+          subsets.stream()
+              .filter(subset -> !candidate.conflictsWithAny(subset))
+              .map(subset -> Stream.concat(subset.stream(), Stream.of(candidate)).toList())
+              .toList());
+    }
+    return subsets.stream()
+        .filter(subset -> subset.size() > memberCount / 2)
+        .filter(
+            subset ->
+                candidates.stream()
+                    .allMatch(other -> subset.contains(other) || other.conflictsWithAny(subset)))
+        .toList();
+  }
+
+  private Stream<ReplicaStatus> streamMembers() {
+    return Stream.concat(peers.stream(), Stream.of(local));
+  }
+
+  private boolean hasEveryPeer() {
+    return peers.size() == memberCount - 1;
   }
 
   /** Returns whether {@code peer} has complete data, and had no part in the local fork. */

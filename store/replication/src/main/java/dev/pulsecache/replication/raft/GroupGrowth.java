@@ -19,8 +19,27 @@ final class GroupGrowth {
 
   private final Map<String, Report> reports = new HashMap<>();
 
-  /** Returns whether {@code peer} has counted the added members, so that all others must. */
-  static boolean hasGrown(ReplicaStatus peer) {
+  /**
+   * Returns whether the group has counted the added members, so that {@code local} must. Unless its
+   * disk and that of {@code peer} are of one history, a majority must have done so.
+   */
+  boolean mustFollow(ReplicaStatus local, ReplicaStatus peer, List<String> voterIds) {
+    if (local.hasHistory() && peer.hasHistory() && !local.conflictsWith(peer)) {
+      return hasGrown(peer);
+    }
+    List<String> grownIds =
+        reports.values().stream()
+            .map(Report::status)
+            .filter(GroupGrowth::hasGrown)
+            .map(ReplicaStatus::getMemberId)
+            .toList();
+    // As many members as there are voters are a majority of the larger group.
+    return local.registration().getStartId() == null
+        && (grownIds.size() >= voterIds.size()
+            || grownIds.stream().filter(voterIds::contains).count() > voterIds.size() / 2);
+  }
+
+  private static boolean hasGrown(ReplicaStatus peer) {
     return !peer.growing() && !peer.registration().startIds().localIds().isEmpty();
   }
 

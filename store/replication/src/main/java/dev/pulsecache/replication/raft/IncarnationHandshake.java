@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +36,12 @@ final class IncarnationHandshake {
     REGISTERED
   }
 
-  /** What a member reports about its registration. */
-  record State(String memberId, Phase phase, StartIds startIds) {
+  /**
+   * What a member reports about its registration.
+   *
+   * @param joinedId see {@link DataDirectory#getJoinedId}
+   */
+  record State(String memberId, Phase phase, StartIds startIds, @Nullable UUID joinedId) {
     /** Returns the id of the running process, or null if it has announced none. */
     @Nullable UUID getStartId() {
       return phase == Phase.ANNOUNCED || phase == Phase.REGISTERED
@@ -50,6 +56,24 @@ final class IncarnationHandshake {
     boolean knowsDataOf(State other) {
       UUID id = findStartIdOf(other);
       return id != null && other.startIds.localIds().contains(id);
+    }
+
+    /** Returns whether it knows the start in which {@code other} last joined, or a later one. */
+    boolean knowsJoinedStartOf(State other) {
+      UUID id = findStartIdOf(other);
+      return id != null
+          && knowsDataOf(other)
+          && (other.joinedId == null || !isBefore(id, other.joinedId));
+    }
+
+    boolean knowsLastStartOf(State other) {
+      List<UUID> ids = other.startIds.localIds();
+      return !ids.isEmpty() && ids.getLast().equals(findStartIdOf(other));
+    }
+
+    /** Returns whether the data may have joined a group with start ids, which takes two peers. */
+    boolean mayHaveJoined() {
+      return startIds.peerIds().size() > 1;
     }
 
     boolean knowsSuccessorOf(State other) {
@@ -68,6 +92,7 @@ final class IncarnationHandshake {
   /** By peer, the start id that was announced on the current connection. */
   private final Map<String, UUID> connectedIds = new HashMap<>();
 
+  private final Set<UUID> excludedIds = new HashSet<>();
   private Phase phase = Phase.UNVERIFIED;
 
   IncarnationHandshake(String localId, DataDirectory directory, boolean isForked) {
@@ -84,7 +109,11 @@ final class IncarnationHandshake {
     StartIds ids = directory.getStartIds();
     // The peer ids of a fork would supersede the current data of the peers.
     boolean omitsPeerIds = isForked && phase == Phase.UNVERIFIED;
-    return new State(localId, phase, omitsPeerIds ? new StartIds(ids.localIds(), Map.of()) : ids);
+    return new State(
+        localId,
+        phase,
+        omitsPeerIds ? new StartIds(ids.localIds(), Map.of()) : ids,
+        directory.getJoinedId());
   }
 
   /** Returns whether the connected process of {@code peerId} is its latest one. */
@@ -99,23 +128,33 @@ final class IncarnationHandshake {
     return phase != Phase.UNVERIFIED && latestId != null && isBefore(startId, latestId);
   }
 
-  void handleConnection(String peerId) {
+  /** Makes {@link #isCurrent} false until {@code peerId} announces its start id again. */
+  void forgetProcess(String peerId) {
     connectedIds.remove(peerId);
+  }
+
+  /** Ignores the connected process of {@code peerId} from now on. */
+  void excludeProcess(String peerId) {
+    excludedIds.add(connectedIds.remove(peerId));
   }
 
   /**
    * Stores the start id that {@code peer} announces and those that it knows, unless later ones are
-   * known.
+   * known. It stores none before the local one, so that a disk that has learned of starts elsewhere
+   * has a last start that the original's peers do not know.
    *
    * @return the ids of the members whose stored start id has changed
    */
   List<String> recordPeer(State peer) throws IOException {
     UUID id = peer.getStartId();
-    if (id == null) {
+    if (id == null || excludedIds.contains(id)) {
       return List.of();
     }
     connectedIds.put(peer.memberId, id);
-    if (phase == Phase.UNVERIFIED || isReplaced(peer.memberId, id)) {
+    State local = getState();
+    if (local.getStartId() == null
+        || peer.knowsSuccessorOf(local)
+        || isReplaced(peer.memberId, id)) {
       return List.of();
     }
     StartIds ids = directory.getStartIds();
@@ -138,20 +177,30 @@ final class IncarnationHandshake {
     phase = Phase.VERIFIED;
   }
 
-  /** Announces a start id, or records that the quorum {@code peers} has stored it. */
-  void advancePhase(List<State> peers, boolean hasEveryPeer) throws IOException {
+  /**
+   * Returns the ids that this process must {@linkplain #announceStartIds announce}. Otherwise it
+   * returns null, and records whether the quorum {@code peers} has stored its id.
+   */
+  @Nullable StartIds advancePhase(List<State> peers, boolean hasEveryPeer) {
     if (phase == Phase.REGISTERED) {
-      return;
+      return null;
     }
     State local = getState();
     UUID startId = local.getStartId();
     if (startId == null || peers.stream().anyMatch(peer -> peer.knowsSuccessorOf(local))) {
-      announceStartId(
+      return addStartId(
           peers.stream().map(peer -> peer.findStartIdOf(local)).filter(Objects::nonNull).toList(),
           hasEveryPeer);
-    } else if (peers.stream().allMatch(peer -> startId.equals(peer.findStartIdOf(local)))) {
+    }
+    if (peers.stream().allMatch(peer -> startId.equals(peer.findStartIdOf(local)))) {
       phase = Phase.REGISTERED;
     }
+    return null;
+  }
+
+  void announceStartIds(StartIds newIds) throws IOException {
+    directory.writeStartIds(newIds);
+    phase = Phase.ANNOUNCED;
   }
 
   /** Returns the members whose process has announced no start id, or has been replaced. */
@@ -167,7 +216,7 @@ final class IncarnationHandshake {
   }
 
   /** Keeps each id that a peer may know, so that it still recognizes the data after a crash. */
-  private void announceStartId(List<UUID> knownIds, boolean hasEveryPeer) throws IOException {
+  private StartIds addStartId(List<UUID> knownIds, boolean hasEveryPeer) {
     StartIds stored = directory.getStartIds();
     long sequenceNumber =
         Stream.concat(knownIds.stream(), stored.localIds().stream())
@@ -178,8 +227,7 @@ final class IncarnationHandshake {
       localIds.retainAll(knownIds);
     }
     localIds.add(new UUID(sequenceNumber, new SecureRandom().nextLong()));
-    directory.writeStartIds(new StartIds(localIds, stored.peerIds()));
-    phase = Phase.ANNOUNCED;
+    return new StartIds(localIds, stored.peerIds());
   }
 
   private static boolean isBefore(UUID first, UUID second) {

@@ -189,14 +189,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Boolean> acceptLoss() {
-    return loop.submit(
-        () -> {
-          try {
-            return transport.getGate().acceptLoss();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    return loop.submit(transport.getGate()::acceptLoss);
   }
 
   @Override
@@ -319,13 +312,18 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public ClusterVersion getConfirmedVersion() {
+    return transport.getVersions().getConfirmedVersion();
+  }
+
+  @Override
   public ClusterVersion getSupportedVersion() {
     return transport.getNetwork().getSupportedVersion();
   }
 
   @Override
   public void raiseClusterVersion(ClusterVersion version) {
-    transport.raiseClusterVersion(version);
+    runner.runTask(() -> transport.getVersions().raiseVersion(version));
   }
 
   @Override

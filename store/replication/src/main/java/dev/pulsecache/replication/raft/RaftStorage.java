@@ -41,7 +41,7 @@ final class RaftStorage implements RaftStore, Closeable {
   private final DataDirectory directory;
   private final TaskRunner runner;
   private final SyncRecord syncRecord;
-  private final boolean wasProvenAtStart;
+  private final DiskProof.Finding findingAtStart;
   private LogWriter writer;
   private LogRecord.Vote vote;
   private @Nullable SnapshotFile snapshot;
@@ -53,7 +53,7 @@ final class RaftStorage implements RaftStore, Closeable {
     this.directory = directory;
     this.runner = runner;
     this.syncRecord = syncRecord;
-    wasProvenAtStart = DiskProof.provesState(directory, state);
+    findingAtStart = DiskProof.checkState(directory, state);
     writer = new LogWriter(directory, state, syncRecord);
     vote = state.vote();
     snapshot = state.snapshot();
@@ -81,13 +81,17 @@ final class RaftStorage implements RaftStore, Closeable {
     return writer.getPeerIndexes();
   }
 
+  void prepareStart(StartIds newIds, boolean isProven) throws IOException {
+    writer.prepareStart(newIds, isProven);
+  }
+
   void recordStart(StartIds previousIds, boolean isDataLost) throws IOException {
     writer.recordStart(previousIds, isDataLost);
   }
 
-  /** See {@link DiskProof#provesState}. */
-  boolean wasProvenAtStart() {
-    return wasProvenAtStart;
+  /** See {@link DiskProof#checkState}. */
+  DiskProof.Finding getFindingAtStart() {
+    return findingAtStart;
   }
 
   void recordProof() throws IOException {

@@ -12,6 +12,7 @@ import dev.pulsecache.replication.disk.SnapshotFile;
 import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.SystemClock;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.model.log.SnapshotChunk;
@@ -56,7 +57,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   private final Supplier<RaftCore> core;
   private final DataDirectory directory;
-  private final Consumer<ClusterVersion> versionListener;
+  private final VersionAdoption versions;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
@@ -69,7 +70,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final ElectionTrigger elections;
   private final FollowerLag lag = new FollowerLag();
   private final Map<String, SendState> sendStates = new HashMap<>();
-  private final PredecessorSilence silence = new PredecessorSilence(System::nanoTime);
+  private final PredecessorSilence silence =
+      new PredecessorSilence(SystemClock.INSTANCE::getMonotonicNs);
   private final CandidateOrder candidates;
   private final String localId;
 
@@ -90,7 +92,6 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       throws IOException {
     this.core = core;
     this.directory = directory;
-    this.versionListener = versionListener;
     this.runner = runner;
     this.scheduler = scheduler;
     this.storage = storage;
@@ -98,6 +99,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     this.policy = policy;
     codec = new MessageCodec(settings.groupId(), models);
     network = new PeerNetwork(settings, loop, channelFactory, this);
+    versions = new VersionAdoption(directory, network, versionListener);
     gate =
         new RecoveryGate(
             settings,
@@ -108,7 +110,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             network,
             this::addVoter,
             silence::recordContact,
-            dataReset);
+            dataReset,
+            versions,
+            new CommitRecorder(settings, runner));
     localId = settings.localId();
     candidates = new CandidateOrder(settings);
     elections = new ElectionTrigger(localId, core, runner, scheduler, network, policy, candidates);
@@ -125,6 +129,10 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   PeerNetwork getNetwork() {
     return network;
+  }
+
+  VersionAdoption getVersions() {
+    return versions;
   }
 
   RecoveryGate getGate() {
@@ -234,15 +242,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     return gate.getRegistration().isCurrent(peerId);
   }
 
-  /** Implements {@link dev.pulsecache.replication.ReplicatedLog#raiseClusterVersion}. */
-  void raiseClusterVersion(ClusterVersion version) {
-    if (!getClusterVersion().isAtLeast(version)) {
-      runner.runTask(
-          () -> {
-            directory.writeClusterVersion(version);
-            network.announceVersion();
-          });
-    }
+  @Override
+  public @Nullable UUID findPeerStartId(String peerId) {
+    return directory.getStartIds().peerIds().get(peerId);
   }
 
   @Override
@@ -251,13 +253,16 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   @Override
-  public void onClusterVersion(ClusterVersion version) {
-    raiseClusterVersion(version);
-    runner.runTask(() -> versionListener.accept(version));
+  public void onClusterVersion(String peerId, ClusterVersion version) {
+    versions.recordPeerVersion(peerId, version);
+    if (isCurrent(peerId)) {
+      runner.runTask(() -> versions.adoptPeerVersion(peerId));
+    }
   }
 
   @Override
   public void onConnected(String peerId) {
+    versions.recordPeerVersion(peerId, ClusterVersion.OLDEST);
     runner.runTask(() -> gate.handleConnection(peerId));
   }
 
@@ -337,6 +342,19 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
     RaftCore.Follower follower =
         message.getTerm() == raft.getTerm() ? raft.findFollower(senderId) : null;
+    if (follower != null
+        && message instanceof AppendEntriesSuccessResponse response
+        && response.getLastLogIndex() > getLastLogIndex()) {
+      // A MicroRaft follower acknowledges its own commit index without comparing the entries.
+      logger.error(
+          "{} ignores {} until it restarts, because it has acknowledged index {} of a log that ends at {}. Its data is not this shard's; move it away",
+          localId,
+          senderId,
+          response.getLastLogIndex(),
+          getLastLogIndex());
+      gate.excludePeer(senderId);
+      return;
+    }
     if (follower != null && message instanceof AppendEntriesFailureResponse) {
       getSendState(senderId).pipeline.recordRefusal(follower);
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class Recovery {
   private long round = 1;
   private @Nullable Bound bound;
   private boolean majorityLost;
+  private boolean isLossAccepted;
   private boolean groupEmpty;
   private long recoveryEpoch;
   private boolean hasStartedEpoch;
@@ -80,12 +82,17 @@ final class Recovery {
     return bound;
   }
 
-  /** Returns whether the last round found that a majority has lost the data that it had. */
+  /** Returns whether the last round found that a majority, or every log, has lost data. */
   boolean isMajorityLost() {
     return majorityLost;
   }
 
-  /** Returns whether the last round found that no member has ever taken part in the group. */
+  /** Returns whether a round has found a loss that every member was told to accept. */
+  boolean isLossAccepted() {
+    return isLossAccepted;
+  }
+
+  /** Returns whether the last round found no entry, and no majority that has created the group. */
   boolean isGroupEmpty() {
     return groupEmpty;
   }
@@ -125,8 +132,18 @@ final class Recovery {
       // Random, because a restart of all members begins again at 0.
       recoveryEpoch += new SecureRandom().nextLong(1, 1L << 40);
     }
-    majorityLost = hadData && statuses.stream().filter(ReplicaStatus::complete).count() < majority;
-    groupEmpty = !hadData && statuses.stream().noneMatch(ReplicaStatus::complete);
+    long completeCount = statuses.stream().filter(ReplicaStatus::complete).count();
+    long lastIndex = findMostAdvancedEntry(statuses).index();
+    boolean lacksCommittedEntry =
+        runningCount < majority
+            && statuses.stream().anyMatch(status -> status.committedIndex() > lastIndex);
+    boolean hasLoss = lacksCommittedEntry || (hadData && completeCount < majority);
+    isLossAccepted |=
+        hasLoss
+            && peers.size() == peerIds.size()
+            && statuses.stream().allMatch(ReplicaStatus::acceptsLoss);
+    majorityLost = hasLoss && !isLossAccepted;
+    groupEmpty = !hadData && runningCount == 0 && completeCount < majority;
   }
 
   /** Takes a bound from a round that started after this process was registered. */
@@ -134,15 +151,19 @@ final class Recovery {
     if (peers.stream().anyMatch(status -> status.recoveryEpoch() != recoveryEpoch)) {
       return;
     }
-    int term = localStatus.term();
-    LogPosition lastEntry = localStatus.lastEntry();
-    for (ReplicaStatus status : peers) {
-      term = Math.max(term, status.term());
-      lastEntry = lastEntry.isBefore(status.lastEntry()) ? status.lastEntry() : lastEntry;
-    }
+    List<ReplicaStatus> statuses = Stream.concat(peers.stream(), Stream.of(localStatus)).toList();
+    int term = statuses.stream().mapToInt(ReplicaStatus::term).max().orElseThrow();
+    LogPosition lastEntry = findMostAdvancedEntry(statuses);
     // Every round's bound is valid. Keeping the lowest lets a replica reach it under load.
     if (bound == null || lastEntry.isBefore(bound.lastEntry())) {
       bound = new Bound(term, lastEntry);
     }
+  }
+
+  private static LogPosition findMostAdvancedEntry(List<ReplicaStatus> statuses) {
+    return statuses.stream()
+        .map(ReplicaStatus::lastEntry)
+        .reduce((first, second) -> first.isBefore(second) ? second : first)
+        .orElseThrow();
   }
 }

@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.DiskProof;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.replication.network.PeerNetwork;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -42,6 +44,9 @@ final class RecoveryGate {
   /** The wait if no peer is running, because then the others are probably starting too. */
   private static final int JOINT_START_WAIT_TICKS = 100;
 
+  /** For this long, a replica waits for its peers to be told to accept a loss as well. */
+  private static final int ACCEPTANCE_TICKS = 100;
+
   private final String localId;
   private final String groupId;
   private final Supplier<RaftCore> core;
@@ -57,12 +62,15 @@ final class RecoveryGate {
   private final boolean keepsProof;
   private final IncarnationHandshake registration;
   private final TaskRunner.Task dataReset;
+  private final VersionAdoption versions;
+  private final CommitRecorder commits;
   private List<String> peerIds;
   private @Nullable LogTail logTail;
   private boolean quarantined;
   private boolean hasProof;
   private volatile boolean recovered;
   private long tickCount;
+  private long acceptanceEndTick;
   private boolean isCreationPermitted;
   private boolean isCreating;
 
@@ -73,6 +81,7 @@ final class RecoveryGate {
   private List<String> unverifiedIds = List.of();
 
   private List<String> unregisteredIds = List.of();
+  private List<String> conflicts = List.of();
 
   /** While it is incomplete, this replica may create the group. */
   private CompletableFuture<Boolean> creation = CompletableFuture.completedFuture(false);
@@ -86,7 +95,9 @@ final class RecoveryGate {
       PeerNetwork network,
       Consumer<String> voterListener,
       Runnable joinListener,
-      TaskRunner.Task dataReset)
+      TaskRunner.Task dataReset,
+      VersionAdoption versions,
+      CommitRecorder commits)
       throws IOException {
     this.localId = settings.localId();
     this.groupId = settings.groupId();
@@ -99,27 +110,42 @@ final class RecoveryGate {
     this.voterListener = voterListener;
     this.joinListener = joinListener;
     this.dataReset = dataReset;
-    Path recordFile = settings.syncRecordFile();
-    syncRecord =
-        recordFile == null
-            ? SyncRecord.Comparison.CONSISTENT
-            : SyncRecord.compareWithData(recordFile, settings.dataDirectory());
-    if (syncRecord != SyncRecord.Comparison.CONSISTENT) {
-      logger.warn(
-          "{} counts as lost until it has caught up, because {} its sync record {}",
-          directory,
-          syncRecord == SyncRecord.Comparison.RECORD_MISSING
-              ? "it may be an old copy without"
-              : "it is an old copy that lacks the sync in",
-          recordFile);
-    }
-    keepsProof = recordFile != null;
-    hasProof = syncRecord == SyncRecord.Comparison.CONSISTENT && storage.wasProvenAtStart();
+    this.versions = versions;
+    this.commits = commits;
+    syncRecord = compareWithRecords(settings);
+    keepsProof = settings.syncRecordFile() != null;
+    hasProof =
+        syncRecord == SyncRecord.Comparison.CONSISTENT
+            && storage.getFindingAtStart() == DiskProof.Finding.PROVEN;
     registration =
         new IncarnationHandshake(
             localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
     quarantined = directory.hasQuarantinedFiles();
+  }
+
+  private SyncRecord.Comparison compareWithRecords(ReplicaSettings settings) throws IOException {
+    Path recordFile = settings.syncRecordFile();
+    if (recordFile == null) {
+      return SyncRecord.Comparison.CONSISTENT;
+    }
+    SyncRecord.Comparison comparison =
+        SyncRecord.compareWithData(recordFile, settings.dataDirectory());
+    if (comparison != SyncRecord.Comparison.CONSISTENT) {
+      logger.warn(
+          "{} counts as lost until it has caught up, because {} its sync record {}",
+          directory,
+          comparison == SyncRecord.Comparison.RECORD_MISSING
+              ? "it may be an old copy without"
+              : "it is an old copy that lacks the sync in",
+          recordFile);
+    } else if (storage.getFindingAtStart() == DiskProof.Finding.BEHIND) {
+      logger.warn(
+          "{} counts as lost until it has caught up, because it is an old copy that lacks the sync in its proof",
+          directory);
+      return SyncRecord.Comparison.DATA_BEHIND;
+    }
+    return comparison;
   }
 
   /** Thread-safe. */
@@ -152,14 +178,11 @@ final class RecoveryGate {
   }
 
   /** Implements {@link dev.pulsecache.replication.ReplicatedLog#acceptLoss}. */
-  boolean acceptLoss() throws IOException {
-    if (recovered || !recovery.isMajorityLost()) {
-      return false;
+  boolean acceptLoss() {
+    if (recovered || recovery.isMajorityLost()) {
+      acceptanceEndTick = tickCount + ACCEPTANCE_TICKS;
     }
-    logger.warn(
-        "{} trusts {} as it is, because an operator has accepted the loss", localId, directory);
-    directory.markComplete();
-    return true;
+    return !recovered && recovery.isMajorityLost();
   }
 
   /** Implements {@link dev.pulsecache.replication.ReplicatedLog#trustDisk}. */
@@ -191,6 +214,9 @@ final class RecoveryGate {
     boolean isWarningDue = ++tickCount % WARNING_INTERVAL_TICKS == 0;
     if (!recovered && isWarningDue) {
       logProgress();
+    }
+    if (recovered && core.get().getCommitIndex() > 0) {
+      commits.setIndex(core.get().getCommitIndex());
     }
     if (recovered && isGrowing()) {
       continueGrowth(isWarningDue);
@@ -254,9 +280,15 @@ final class RecoveryGate {
   /** Tells the peer which process has connected, before any other message. */
   void handleConnection(String peerId) throws IOException {
     discardAcknowledgements(peerId);
-    registration.handleConnection(peerId);
+    registration.forgetProcess(peerId);
     sendStatus(peerId);
     requestStatuses();
+  }
+
+  /** Stops counting the present process of {@code peerId}, whose log is of another history. */
+  void excludePeer(String peerId) {
+    registration.excludeProcess(peerId);
+    discardAcknowledgements(peerId);
   }
 
   /** Also asks the peers that have answered in this round, because they may become witnesses. */
@@ -287,21 +319,29 @@ final class RecoveryGate {
   }
 
   /**
+   * Ignores the claims of a peer whose data is not verified, or conflicts with the local data.
    * Passes a new start id on before any other message, so that no peer counts this replica in a
    * majority with the earlier process, whose successor may have forgotten its part.
    */
   private void recordStatus(ReplicaStatus status) throws IOException {
     if (isGrowing() && status.members().equals(network.formatMembers())) {
       growth.recordStatus(status, tickCount);
-      if (GroupGrowth.hasGrown(status)) {
+      if (growth.mustFollow(getLocalStatus(), status, directory.getMemberIds())) {
         growGroup();
       }
+    }
+    if (!status.isVerified() || getLocalStatus().conflictsWith(status)) {
+      registration.forgetProcess(status.getMemberId());
+      return;
     }
     boolean isEpochRaised = status.recoveryEpoch() > getRecoveryEpoch();
     recovery.raiseRecoveryEpoch(status.recoveryEpoch());
     List<String> restartedIds = registration.recordPeer(status.registration());
     if (!restartedIds.isEmpty()) {
       extendProofToIdentity();
+    }
+    if (registration.isCurrent(status.getMemberId())) {
+      versions.adoptPeerVersion(status.getMemberId());
     }
     restartedIds.forEach(this::discardAcknowledgements);
     if (!restartedIds.isEmpty() && core.get().getRole() == RaftRole.CANDIDATE) {
@@ -356,8 +396,13 @@ final class RecoveryGate {
 
   private void finishRound() throws IOException {
     IncarnationHandshake.Phase previousPhase = registration.getPhase();
-    if (previousPhase == IncarnationHandshake.Phase.UNVERIFIED) {
-      verifyLocalData(collectEvidence());
+    DiskEvidence evidence = collectEvidence();
+    conflicts = evidence.listConflictingIds();
+    // While a verified replica waits, the operator may restore its peers' directories.
+    if (previousPhase == IncarnationHandshake.Phase.UNVERIFIED
+        || (previousPhase == IncarnationHandshake.Phase.VERIFIED
+            && evidence.decideVerdict() == DiskEvidence.Verdict.SUPERSEDED)) {
+      verifyLocalData(evidence);
     }
     List<ReplicaStatus> quorum = findQuorum();
     recovery.startNextRound();
@@ -376,6 +421,7 @@ final class RecoveryGate {
     if (registration.getPhase() != previousPhase) {
       requestStatuses();
     } else if (bound != null && !core.get().hasStarted()) {
+      directory.recordJoin();
       core.get().startInTerm(bound.term(), joinListener);
     }
   }
@@ -391,7 +437,13 @@ final class RecoveryGate {
     if (!unverifiedIds.isEmpty()) {
       return;
     }
+    boolean wasLossAccepted = recovery.isLossAccepted();
     recovery.evaluateGroup(getLocalStatus(), peers);
+    if (recovery.isLossAccepted() && !wasLossAccepted) {
+      logger.warn(
+          "{} trusts {} as it is, because an operator has accepted the loss", localId, directory);
+      commits.setIndex(0);
+    }
     // A new start id would supersede the directories that the operator may still restore.
     if (recovery.isMajorityLost() || (recovery.isGroupEmpty() && !tryStartCreation(peers))) {
       return;
@@ -401,13 +453,21 @@ final class RecoveryGate {
         && unregisteredIds.isEmpty()) {
       recovery.updateBound(getLocalStatus(), peers);
     }
+    StartIds newIds =
+        registration.advancePhase(states, /* hasEveryPeer= */ peers.size() == peerIds.size());
+    if (newIds != null) {
+      announceStart(newIds);
+    }
+  }
+
+  private void announceStart(StartIds newIds) throws IOException {
     StartIds previousIds = directory.getStartIds();
-    registration.advancePhase(states, /* hasEveryPeer= */ peers.size() == peerIds.size());
-    if (!previousIds.equals(directory.getStartIds())) {
-      storage.recordStart(previousIds, !directory.isComplete() && !recovery.isGroupEmpty());
-      if (isProven()) {
-        recordProof();
-      }
+    versions.confirmDirectoryVersion();
+    storage.prepareStart(newIds, keepsProof && isProven());
+    registration.announceStartIds(newIds);
+    storage.recordStart(previousIds, !directory.isComplete() && !recovery.isGroupEmpty());
+    if (isProven()) {
+      recordProof();
     }
   }
 
@@ -429,12 +489,21 @@ final class RecoveryGate {
             directory,
             directory.quarantineSupersededFiles());
         quarantined = true;
+        commits.setIndex(0);
         dataReset.run();
         logTail = null;
       }
       case CONFLICTING, UNDECIDED -> {
         return;
       }
+    }
+    if (getLastEntry().index() == 0) {
+      // Nothing shows in which group an empty disk has learned these.
+      StartIds ids = directory.getStartIds();
+      if (!ids.peerIds().isEmpty()) {
+        directory.writeStartIds(new StartIds(ids.localIds(), Map.of()));
+      }
+      versions.discardDirectoryVersion();
     }
     registration.markVerified();
   }
@@ -474,7 +543,7 @@ final class RecoveryGate {
     return new ReplicaStatus(
         core.get().getTerm(),
         getLastEntry(),
-        recovered || (directory.isComplete() && !isSuspect),
+        recovered || recovery.isLossAccepted() || (directory.isComplete() && !isSuspect),
         quarantined,
         recovered,
         getRecoveryEpoch(),
@@ -484,7 +553,9 @@ final class RecoveryGate {
         getLogTail(),
         storage.getPeerIndexes(),
         isProven(),
-        isGrowing());
+        isGrowing(),
+        recovery.isLossAccepted() || tickCount < acceptanceEndTick,
+        commits.getIndex());
   }
 
   /** No peer checks the lineage of an empty log, so it may be that of a replaced process. */
@@ -500,10 +571,16 @@ final class RecoveryGate {
     Recovery.Bound bound = recovery.getBound();
     if (bound != null) {
       logger.warn("{} is at {} and must reach {}", localId, getLastEntry(), bound.lastEntry());
+    } else if (!conflicts.isEmpty()) {
+      logger.error(
+          "{} cannot recover, because the data directories are not all from one run of one store: {}."
+              + " None was changed. Find out which are current. Stop the other replicas, and mount their current directories, or move theirs away",
+          localId,
+          String.join("; ", conflicts));
     } else if (!unverifiedIds.isEmpty()) {
       logger.error(
           "{} cannot recover: the data of {} is unknown to the other replicas, and may be newer than theirs."
-              + " Restore the current data directories, or empty those that are outdated",
+              + " Restore the current data directories, or move those that are outdated away",
           localId,
           unverifiedIds);
     } else if (recovery.isGroupEmpty()) {
@@ -513,7 +590,7 @@ final class RecoveryGate {
           localId);
     } else if (recovery.isMajorityLost()) {
       logger.error(
-          "{} cannot recover: a majority of the replicas of {} have lost their data or their sync records, so acknowledged writes may be missing."
+          "{} cannot recover: a majority of the replicas of {} have lost their data or their sync records, or all have an old copy, so acknowledged writes may be missing."
               + " Restore them, or continue with the most advanced disk by running pulse store accept-loss --shard N",
           localId,
           groupId);

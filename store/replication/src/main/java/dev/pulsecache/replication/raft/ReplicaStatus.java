@@ -8,6 +8,8 @@ import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 
 /**
  * What a replica reports to a peer that has restarted.
@@ -21,6 +23,8 @@ import java.util.List;
  * @param proven whether the replica has caught up, or its data is {@linkplain
  *     dev.pulsecache.replication.disk.DiskProof proven}
  * @param growing whether {@code members} includes some that the replica does not count yet
+ * @param acceptsLoss whether an operator has told the replica to accept a loss
+ * @param committedIndex an index that the replica has recorded as committed outside its disk, or 0
  */
 record ReplicaStatus(
     int term,
@@ -35,7 +39,9 @@ record ReplicaStatus(
     LogTail logTail,
     PeerIndexes peerIndexes,
     boolean proven,
-    boolean growing) {
+    boolean growing,
+    boolean acceptsLoss,
+    long committedIndex) {
   /** Whether the replica would create the group if no member had data. */
   enum Creation {
     REFUSED,
@@ -60,26 +66,76 @@ record ReplicaStatus(
     peerIndexes.encode(output);
     // Replication version 4 neither sends nor reads these.
     output.writeBoolean(proven).writeBoolean(growing);
+    // Nor does version 5 these.
+    FieldCodec.writeBytes(output, Objects.toString(registration.joinedId(), "").getBytes(UTF_8));
+    output.writeBoolean(acceptsLoss).writeLong(committedIndex);
   }
 
   static ReplicaStatus decode(String senderId, ByteBuf input) {
+    int term = input.readInt();
+    var lastEntry = new LogPosition(input.readInt(), input.readLong());
+    boolean complete = input.readBoolean();
+    boolean quarantined = input.readBoolean();
+    boolean recovered = input.readBoolean();
+    long recoveryEpoch = input.readLong();
+    String members = readText(input);
+    var phase = IncarnationHandshake.Phase.valueOf(readText(input));
+    StartIds startIds = StartIds.parseLines(readText(input));
+    Creation creation = Creation.valueOf(readText(input));
+    LogTail logTail = LogTail.decode(input);
+    PeerIndexes peerIndexes = PeerIndexes.decode(input);
+    boolean proven = input.isReadable() && input.readBoolean();
+    boolean growing = input.isReadable() && input.readBoolean();
+    String joinedId = input.isReadable() ? readText(input) : "";
     return new ReplicaStatus(
-        input.readInt(),
-        new LogPosition(input.readInt(), input.readLong()),
-        input.readBoolean(),
-        input.readBoolean(),
-        input.readBoolean(),
-        input.readLong(),
-        readText(input),
+        term,
+        lastEntry,
+        complete,
+        quarantined,
+        recovered,
+        recoveryEpoch,
+        members,
         new IncarnationHandshake.State(
-            senderId,
-            IncarnationHandshake.Phase.valueOf(readText(input)),
-            StartIds.parseLines(readText(input))),
-        Creation.valueOf(readText(input)),
-        LogTail.decode(input),
-        PeerIndexes.decode(input),
-        input.isReadable() && input.readBoolean(),
-        input.isReadable() && input.readBoolean());
+            senderId, phase, startIds, joinedId.isEmpty() ? null : UUID.fromString(joinedId)),
+        creation,
+        logTail,
+        peerIndexes,
+        proven,
+        growing,
+        // A replica of an earlier version accepts a loss by marking its disk as complete.
+        input.isReadable() ? input.readBoolean() : complete,
+        input.isReadable() ? input.readLong() : 0);
+  }
+
+  String getMemberId() {
+    return registration.memberId();
+  }
+
+  /** An empty log is part of every history. */
+  boolean hasHistory() {
+    return recovered || lastEntry.index() > 0;
+  }
+
+  /**
+   * Returns whether the two disks cannot both be current in one group. The quorums of any two
+   * starts have a member in common, so one of two current disks knows the other's last joined
+   * start. A disk of another store, or one that has run in a copy of the group, fails that test or
+   * knows a start that the other's disk never had.
+   */
+  boolean conflictsWith(ReplicaStatus other) {
+    if (getMemberId().equals(other.getMemberId()) || !hasHistory() || !other.hasHistory()) {
+      return false;
+    }
+    IncarnationHandshake.State peer = other.registration;
+    return registration.knowsSuccessorOf(peer)
+        || peer.knowsSuccessorOf(registration)
+        || ((registration.mayHaveJoined() || peer.mayHaveJoined())
+            && !registration.knowsJoinedStartOf(peer)
+            && !peer.knowsJoinedStartOf(registration));
+  }
+
+  boolean conflictsWithAny(List<ReplicaStatus> others) {
+    return others.stream().anyMatch(this::conflictsWith);
   }
 
   boolean isVerified() {

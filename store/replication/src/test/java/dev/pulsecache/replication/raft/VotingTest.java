@@ -226,16 +226,21 @@ class VotingTest {
                   lastEntry,
                   !isEmpty,
                   false,
-                  true,
+                  !isEmpty,
                   0,
                   network.formatMembers(),
                   new IncarnationHandshake.State(
-                      settings.localId(), IncarnationHandshake.Phase.REGISTERED, startIds),
+                      settings.localId(),
+                      IncarnationHandshake.Phase.REGISTERED,
+                      startIds,
+                      /* joinedId= */ null),
                   ReplicaStatus.Creation.REFUSED,
                   LogTail.EMPTY,
                   PeerIndexes.EMPTY,
                   /* proven= */ true,
-                  /* growing= */ false)));
+                  /* growing= */ false,
+                  /* acceptsLoss= */ false,
+                  /* committedIndex= */ 0)));
     }
 
     private void grantVote(int candidateTerm) {

@@ -1,0 +1,189 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.protocol.ClusterVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks and processes of a second group that has the same names. */
+class ForeignDiskTest extends GroupTestBase {
+  private static final List<String> IDS = List.of("a", "b", "c");
+
+  private TestGroup other;
+
+  @BeforeEach
+  void createOtherGroup() throws IOException {
+    other = new TestGroup(Files.createDirectory(directory.resolve("other")), "a", "b", "c");
+    group.hasSyncRecords = true;
+  }
+
+  @AfterEach
+  void closeOtherGroup() {
+    other.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void addedReplicasDiscardTheDisksOfAnEarlierStore(int diskCount) throws IOException {
+    addMembers(other);
+    runOtherGroup();
+    group.startAll();
+    group.raiseClusterVersion(ClusterVersion.V2);
+    group.writeValues("acknowledged");
+    group.stopAll();
+    addMembers(group);
+    List<String> leftoverIds = List.of("d", "e").subList(0, diskCount);
+    mountOtherDisks(leftoverIds);
+
+    group.startReplica("d");
+    group.startReplica("e");
+    group.startAll();
+
+    assertOnlySuperseded(leftoverIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsACloneWhileItsPeersRun(boolean restartsPeers) throws IOException {
+    group.startAll();
+    group.stopReplica("c");
+    cloneGroup();
+    group.startAll();
+    if (restartsPeers) {
+      for (String id : List.of("a", "b")) {
+        group.stopReplica(id);
+        group.startAll();
+      }
+    }
+    group.writeValues("acknowledged");
+    group.stopReplica("c");
+    mountOtherDisks(List.of("c"));
+    Files.delete(group.getSyncRecordFile("c"));
+
+    group.startAll();
+
+    assertOnlySuperseded(List.of("c"));
+  }
+
+  /**
+   * The peers know the start from which the clone was copied, and have later ones than it knows.
+   */
+  @Test
+  void discardsACloneThatRanBeforeARollingRestart() throws IOException {
+    group.hasSyncRecords = false;
+    group.startAll();
+    cloneGroup();
+    group.writeValues("acknowledged");
+
+    for (String id : IDS) {
+      group.stopReplica(id);
+      if (id.equals("c")) {
+        mountOtherDisks(List.of(id));
+      }
+      group.startAll();
+    }
+
+    assertOnlySuperseded(List.of("c"));
+  }
+
+  @Test
+  void twoDisksOfALaterStoreDoNotVouchForEachOther() throws IOException {
+    addMembers(group);
+    addMembers(other);
+    group.startAll();
+    group.writeValues("acknowledged");
+    runOtherGroup();
+    group.stopAll();
+    mountOtherDisks(List.of("d", "e"));
+
+    group.startAll();
+
+    assertOnlySuperseded(List.of("d", "e"));
+  }
+
+  @Test
+  void foreignDiskFinalizesNoUpgrade() throws IOException {
+    other.startAll();
+    other.raiseClusterVersion(ClusterVersion.LATEST);
+    runOtherGroup();
+    group.startAll();
+    group.writeValues("acknowledged");
+    group.stopReplica("c");
+    mountOtherDisks(List.of("c"));
+
+    group.startAll();
+
+    assertOnlySuperseded(List.of("c"));
+    assertThat(group.getReplicas())
+        .allMatch(replica -> replica.log.getClusterVersion() == ClusterVersion.OLDEST);
+  }
+
+  /** To c, the two replicas that connect to it look like a running majority of its own group. */
+  @Test
+  void refusesTheReplicasOfADeploymentWithAnOutdatedAddress() throws IOException {
+    other.copyHostNames(group);
+    group.startAll();
+    group.writeValues("acknowledged");
+    other.startAll();
+    other.writeValues("foreign");
+    other.stopReplica("c");
+    List.of("a", "b", "c").forEach(group::stopReplica);
+    other.resolveAs("c", group);
+
+    TestReplica replica = group.startReplica("c");
+
+    group.assertNeverTrue(replica.log::isReady);
+    group.startAll();
+    assertOnlySuperseded(List.of());
+  }
+
+  private static void addMembers(TestGroup target) throws IOException {
+    target.assignAddress("d");
+    target.assignAddress("e");
+  }
+
+  private void cloneGroup() throws IOException {
+    for (String id : IDS) {
+      other.restoreDisk(id, group.backUpDisk(id));
+    }
+    runOtherGroup();
+  }
+
+  /** Gives the other group the more advanced log. */
+  private void runOtherGroup() throws IOException {
+    other.startAll();
+    for (String id : IDS) {
+      other.makeLeader(id);
+      other.writeValues("foreign");
+    }
+    other.waitForValues("foreign");
+    other.stopAll();
+  }
+
+  private void mountOtherDisks(List<String> ids) throws IOException {
+    for (String id : ids) {
+      group.restoreDisk(id, other.getDataDirectory(id));
+    }
+  }
+
+  private void assertOnlySuperseded(List<String> expectedIds) {
+    group.waitForValues("acknowledged");
+    assertThat(group.getMembers().stream().map(Member::id))
+        .filteredOn(
+            id ->
+                group
+                        .getDataDirectory(id)
+                        .toFile()
+                        .list((_, name) -> name.startsWith("superseded-"))
+                        .length
+                    > 0)
+        .isEqualTo(expectedIds);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Five disks that all go back in time, and the acceptance of a loss. */
+class RollbackTest extends GroupTestBase {
+  private static final List<String> IDS = List.of("a", "b", "c", "d", "e");
+  private static final List<String> RECORD_SUFFIXES = List.of("", ".start", ".committed");
+
+  private final Map<String, Path> oldDisks = new HashMap<>();
+  private final Map<Path, byte[]> oldRecords = new HashMap<>();
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group.assignAddress("d");
+    group.assignAddress("e");
+    group.hasSyncRecords = true;
+    group.leaderTimeout = Duration.ofMillis(150);
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    TestGroup.waitUntil(() -> IDS.stream().allMatch(id -> readCommittedIndex(id) > 0));
+    for (String id : IDS) {
+      oldDisks.put(id, group.backUpDisk(id));
+      for (Path file : listRecordFiles(id)) {
+        oldRecords.put(file, Files.readAllBytes(file));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memoryOfTheHostsExposesARollbackWithAllRecords(boolean isRestarted) throws IOException {
+    if (isRestarted) {
+      group.stopAll();
+      group.startAll();
+    }
+    writeAndStop();
+
+    rollBack(/* currentRecordIds= */ List.of());
+
+    assertRefusalUntilTheLossIsAccepted();
+  }
+
+  @Test
+  void oneCurrentRecordExposesARollbackAfterAReboot() throws IOException {
+    writeAndStop();
+    rebootHosts();
+
+    rollBack(/* currentRecordIds= */ List.of("e"));
+
+    assertRefusalUntilTheLossIsAccepted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "After a reboot, disks that went back with all records equal a state that had to serve",
+      withExceptions = AssertionError.class)
+  void refusesARollbackOfEveryDiskAndRecordAfterAReboot() throws IOException {
+    writeAndStop();
+    rebootHosts();
+    rollBack(/* currentRecordIds= */ List.of());
+
+    group.startAll();
+
+    assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
+  }
+
+  @Test
+  void lossIsAcceptedOnlyOnceEveryReplicaIsTold() throws IOException {
+    writeAndStop();
+    for (String id : IDS.subList(0, 3)) {
+      group.eraseDisk(id);
+    }
+    group.startReplicas();
+
+    for (String id : IDS.subList(0, 3)) {
+      TestGroup.waitUntil(() -> group.getReplica(id).log.acceptLoss().join());
+    }
+
+    group.assertRefusalToRun();
+    assertThat(IDS.subList(0, 3))
+        .allMatch(id -> Files.exists(group.getDataDirectory(id).resolve("incomplete")));
+    group.acceptLoss();
+    group.waitForValues("first", "acknowledged");
+  }
+
+  private void assertRefusalUntilTheLossIsAccepted() throws IOException {
+    group.assertRefusalToRun();
+    group.acceptLoss();
+    group.stopAll();
+    group.startAll();
+    group.waitForValues("first");
+  }
+
+  private void writeAndStop() {
+    group.writeValues("acknowledged");
+    group.waitForValues("first", "acknowledged");
+    long writeIndex = group.getReplica("e").stateMachine.getLastIndex();
+    TestGroup.waitUntil(() -> readCommittedIndex("e") >= writeIndex);
+    group.stopAll();
+  }
+
+  private void rebootHosts() throws IOException {
+    for (String id : IDS) {
+      group.rebootHost(id);
+    }
+  }
+
+  private void rollBack(List<String> currentRecordIds) throws IOException {
+    for (String id : IDS) {
+      group.restoreDisk(id, oldDisks.get(id));
+      for (Path file : currentRecordIds.contains(id) ? List.<Path>of() : listRecordFiles(id)) {
+        Files.write(file, oldRecords.get(file));
+      }
+    }
+  }
+
+  private List<Path> listRecordFiles(String id) {
+    return RECORD_SUFFIXES.stream()
+        .map(suffix -> Path.of(group.getSyncRecordFile(id) + suffix))
+        .toList();
+  }
+
+  private long readCommittedIndex(String id) {
+    try {
+      return ByteBuffer.wrap(Files.readAllBytes(listRecordFiles(id).getLast()))
+          .getLong(Integer.BYTES);
+    } catch (IOException | IndexOutOfBoundsException _) {
+      return 0; // The replica has not written it yet.
+    }
+  }
+}
