@@ -10,11 +10,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.Charset;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringTokenizer;
@@ -45,7 +48,10 @@ final class ValueVersion {
     this.fileHasher = fileHasher;
   }
 
-  /** Returns a hash of the settings, and of every file from which {@code loader} can load. */
+  /**
+   * Returns a hash of the settings, the JVM's regional defaults, and every file from which {@code
+   * loader} can load.
+   */
   static long computeVersion(ApplicationConfig config, ClassLoader loader) throws IOException {
     var version =
         new ValueVersion(
@@ -53,6 +59,11 @@ final class ValueVersion {
     version
         .hash
         .putString(Runtime.version().toString())
+        .putString(Locale.getDefault().toString())
+        .putString(Locale.getDefault(Locale.Category.FORMAT).toString())
+        .putString(Locale.getDefault(Locale.Category.DISPLAY).toString())
+        .putString(ZoneId.systemDefault().getId())
+        .putString(Charset.defaultCharset().name())
         .putString(config.className())
         .putString(new TreeMap<>(config.settings()).toString());
     return version.hashClassPath(loader);

@@ -10,6 +10,9 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.TimeZone;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -18,6 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.DefaultLocale;
+import org.junitpioneer.jupiter.DefaultTimeZone;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 final class ValueVersionTest {
   /** Lists no class path, as when the jars are in lib/applications. */
@@ -57,6 +64,31 @@ final class ValueVersionTest {
       jar.putNextEntry(entry);
       manifest.write(jar);
     }
+  }
+
+  @Test
+  @RestoreSystemProperties
+  @ExpectedToFail(
+      value = "A constant that a static initializer reads is not a part of the version",
+      withExceptions = AssertionError.class)
+  void followsAPropertyThatAnInitializerMayRead() throws IOException {
+    long version = computeVersion("first", "application.jar", 100);
+    System.setProperty("shop.default-plan", "trial");
+
+    assertThat(computeVersion("copy", "application.jar", 100)).isNotEqualTo(version);
+  }
+
+  @Test
+  @DefaultLocale("en-US")
+  @DefaultTimeZone("UTC")
+  void followsTheDefaultLocaleAndTimeZone() throws IOException {
+    long version = computeVersion("first", "application.jar", 100);
+    Locale.setDefault(Locale.GERMANY);
+    long germanVersion = computeVersion("second", "application.jar", 100);
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+
+    assertThat(List.of(version, germanVersion, computeVersion("third", "application.jar", 100)))
+        .doesNotHaveDuplicates();
   }
 
   @Test
