@@ -2,9 +2,11 @@ package dev.pulsecache.runtime;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.manager.CacheManager;
+import dev.pulsecache.runtime.handler.Admission;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.transport.Transport;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,10 @@ public final class Cordon {
     UNREADY,
     /** It also accepts no link, and its callers move their entries to other instances (R16). */
     MIGRATING,
-    /** It has released its own entries, so no write would wait for it after a crash. */
+    /**
+     * Its handlers have returned and it has released its entries, so no write would wait for it
+     * after a crash.
+     */
     EMPTY
   }
 
@@ -30,24 +35,28 @@ public final class Cordon {
   private final Transport transport;
   private final CacheManager manager;
   private final InboundLinks inboundLinks;
+  private final Admission admission;
   private final Listener listener;
   private final Runnable returnListener;
   private volatile Stage stage = Stage.SERVING;
   private volatile @Nullable Address linkAddress;
 
-  /** Event loop only. Null unless the instance waits for its callers. */
+  // Confined to the event loop. Each is null until its step begins.
   private @Nullable Long migrationStartNs;
+  private @Nullable CompletableFuture<?> release;
 
   /** {@code returnListener} runs on the event loop, before the instance serves again. */
   Cordon(
       Transport transport,
       CacheManager manager,
       InboundLinks inboundLinks,
+      Admission admission,
       Listener listener,
       Runnable returnListener) {
     this.transport = transport;
     this.manager = manager;
     this.inboundLinks = inboundLinks;
+    this.admission = admission;
     this.listener = listener;
     this.returnListener = returnListener;
   }
@@ -93,6 +102,7 @@ public final class Cordon {
         () -> {
           returnListener.run();
           migrationStartNs = null;
+          release = null;
           stage = Stage.SERVING;
         });
   }
@@ -114,10 +124,15 @@ public final class Cordon {
     }
     if (migrationStartNs == null) {
       migrationStartNs = nowNs;
-    } else if (inboundLinks.isEmpty() || nowNs - migrationStartNs >= Drain.MIGRATION_TIMEOUT_NS) {
-      migrationStartNs = null;
-      stage = Stage.EMPTY;
-      manager.clear(_ -> true, () -> {});
+    } else if (release != null) {
+      if (release.isDone()) {
+        stage = Stage.EMPTY;
+      }
+    } else if ((inboundLinks.isEmpty() && admission.getRunningHandlerCount() == 0)
+        || nowNs - migrationStartNs >= Drain.MIGRATION_TIMEOUT_NS) {
+      var started = new CompletableFuture<Boolean>();
+      release = started;
+      manager.clear(_ -> true, () -> started.complete(true));
     }
   }
 }

@@ -133,7 +133,14 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     caller.getAuditor().setSampleRate(config.auditSampleRate());
     this.readiness = new Readiness(this, membership, instance);
     this.inboundLinks = new InboundLinks(manager, dispatcher, services, readiness::answerQuery);
-    this.cordon = new Cordon(transport, manager, inboundLinks, this::listen, readiness::beginJoin);
+    this.cordon =
+        new Cordon(
+            transport,
+            manager,
+            inboundLinks,
+            dispatcher.getAdmission(),
+            this::listen,
+            readiness::beginJoin);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
     manager.setFailureListener(this::handleManagerFailure);

@@ -73,6 +73,16 @@ abstract class AdminCommand implements Callable<Integer> {
     return channel;
   }
 
+  /** Calls {@link LocalCluster#lockReplicas}. Returns null if a cluster file was given. */
+  final @Nullable FileChannel lockLocalReplicas() throws IOException {
+    if (configFile != null) {
+      return null;
+    }
+    try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
+      return cluster.lockReplicas();
+    }
+  }
+
   /** Starts or stops shards of a local cluster. Does nothing if a cluster file was given. */
   final void resizeLocalStore(int shardCount) throws IOException, InterruptedException {
     if (configFile == null) {

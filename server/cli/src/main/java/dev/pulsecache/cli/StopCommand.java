@@ -1,5 +1,6 @@
 package dev.pulsecache.cli;
 
+import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.launcher.local.LaunchException;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
@@ -18,14 +19,23 @@ final class StopCommand extends ClusterCommand {
 
   @Override
   void execute(LocalCluster cluster) throws IOException, InterruptedException {
-    if (!isForced) {
-      try {
-        cluster.checkStop(List.of(id));
-      } catch (LaunchException e) {
-        throw new IOException(e.getMessage() + ". Start the others first, or pass --force", e);
+    boolean isReplica =
+        cluster.getConfig().getProcesses().stream()
+            .anyMatch(process -> process instanceof ReplicaConfig && process.id().equals(id));
+    try (var lock = isReplica && !isForced ? cluster.lockReplicas() : null) {
+      if (lock != null) {
+        checkStop(cluster);
       }
+      cluster.stopProcess(id);
     }
-    cluster.stopProcess(id);
     System.out.println(id + " is stopped.");
+  }
+
+  private void checkStop(LocalCluster cluster) throws IOException, InterruptedException {
+    try {
+      cluster.checkStop(List.of(id));
+    } catch (LaunchException e) {
+      throw new IOException(e.getMessage() + ". Start the others first, or pass --force", e);
+    }
   }
 }

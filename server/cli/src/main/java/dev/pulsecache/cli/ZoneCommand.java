@@ -153,7 +153,31 @@ final class ZoneCommand {
     @Override
     String changeZone(ClusterConfig config, AdminClient client, List<ProcessConfig> processes)
         throws IOException, InterruptedException {
-      checkOtherZones(config, client, processes);
+      try (var _ = lockLocalReplicas()) {
+        checkOtherZones(config, client, processes);
+        drainProcesses(client, processes);
+        checkOtherZonesAgain(config, client, processes);
+      }
+      return "Zone %s is drained, and its %d processes may be stopped."
+          .formatted(zone, processes.size());
+    }
+
+    /** A command on another machine may have drained a second zone meanwhile. */
+    private void checkOtherZonesAgain(
+        ClusterConfig config, AdminClient client, List<ProcessConfig> processes)
+        throws IOException, InterruptedException {
+      try {
+        checkOtherZones(config, client, processes);
+      } catch (IOException e) {
+        throw new IOException(
+            "Zone %1$s is drained, but must not be stopped; run pulse zone undrain %1$s. %2$s"
+                .formatted(zone, e.getMessage()),
+            e);
+      }
+    }
+
+    private void drainProcesses(AdminClient client, List<ProcessConfig> processes)
+        throws InterruptedException {
       List<ProcessConfig> gateways = processes.stream().filter(ZoneCommand::isGateway).toList();
       requestStage(client, gateways, Stage.UNREADY);
       waitUntilIdle(client, gateways);
@@ -168,10 +192,8 @@ final class ZoneCommand {
             process ->
                 DrainRoutes.fetchReport(client, process.adminAddress())
                     .thenApply(report -> report.stage() == Stage.EMPTY),
-            isStore ? "still leads its shard" : "still has callers");
+            isStore ? "still leads its shard" : "still has callers or running requests");
       }
-      return "Zone %s is drained, and its %d processes may be stopped."
-          .formatted(zone, processes.size());
     }
 
     /** A process of another drained zone may be stopped at any time, so it does not count. */
@@ -186,7 +208,7 @@ final class ZoneCommand {
               config.getProcesses().stream()
                   .filter(process -> !drainedIds.contains(process.id()))
                   .toList());
-      ShardMajority.checkStop(
+      ShardMajority.checkRemainder(
           config, drainedIds, id -> remainingIds.contains(id) || drainedIds.contains(id));
       for (ServiceConfig service : config.services().values()) {
         List<String> ids = service.instances().stream().map(InstanceConfig::id).toList();

@@ -1,5 +1,9 @@
 package dev.pulsecache.launcher.local;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
@@ -15,6 +19,7 @@ import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All state is in the state directory, so any JVM can {@link #open} a cluster that another
  * started. Methods block until their effect is complete, and may be called concurrently. An unknown
- * id or service throws {@link InvalidInputException}. A failed start kills what it started and
- * throws {@link LaunchException} with the end of the failed process's log.
+ * id or service throws {@link InvalidInputException}. A failed start kills what it started, unless
+ * that has joined running processes, and throws {@link LaunchException} with the end of the failed
+ * process's log.
  */
 public final class LocalCluster implements AutoCloseable {
   private enum Lifetime {
@@ -317,6 +323,28 @@ public final class LocalCluster implements AutoCloseable {
 
   /** See {@link ShardMajority#checkStop}. */
   public void checkStop(Collection<String> ids) throws IOException, InterruptedException {
+    ShardMajority.checkStop(config, ids, collectReadyPeerIds(ids)::contains);
+  }
+
+  /**
+   * Waits until no other command stops, drains or changes replicas, and excludes them until the
+   * result is closed. Two such commands could otherwise both pass their check of a majority.
+   */
+  public FileChannel lockReplicas() throws IOException {
+    var channel =
+        FileChannel.open(state.root().resolve("replica-lock"), CREATE, WRITE, NOFOLLOW_LINKS);
+    if (channel.tryLock() == null) {
+      System.err.println("Waiting for another command that changes replicas...");
+      channel.lock();
+    }
+    config = readConfigOrSnapshot();
+    return channel;
+  }
+
+  /**
+   * Returns the ready replicas of the shards of {@code ids}, or enough for a majority without them.
+   */
+  Set<String> collectReadyPeerIds(Collection<String> ids) throws IOException, InterruptedException {
     Set<String> readyIds = new HashSet<>();
     for (ShardConfig shard : config.store().shards()) {
       if (shard.replicas().stream().anyMatch(replica -> ids.contains(replica.id()))) {
@@ -327,7 +355,7 @@ public final class LocalCluster implements AutoCloseable {
                     found.stream().filter(id -> !ids.contains(id)).count() >= shard.getMajority()));
       }
     }
-    ShardMajority.checkStop(config, ids, readyIds::contains);
+    return readyIds;
   }
 
   /**
@@ -419,7 +447,10 @@ public final class LocalCluster implements AutoCloseable {
               () ->
                   DataLocations.listReplicas(config).stream()
                       .filter(
-                          replica -> !previous.contains(replica) || !state.wasStarted(replica.id()))
+                          replica ->
+                              !state.wasStarted(replica.id())
+                                  || !previous.contains(replica)
+                                  || isShardStopped(replica.shardIndex()))
                       .map(ProcessConfig.class::cast)
                       .toList());
     } catch (IOException | RuntimeException e) {
@@ -428,6 +459,11 @@ public final class LocalCluster implements AutoCloseable {
       throw e;
     }
     controller.startAll(config, added);
+  }
+
+  private boolean isShardStopped(int shardIndex) {
+    return config.store().shards().get(shardIndex).replicas().stream()
+        .allMatch(replica -> getPid(replica.id()).isEmpty());
   }
 
   private ClusterConfig writeShardCount(int shardCount) throws IOException {

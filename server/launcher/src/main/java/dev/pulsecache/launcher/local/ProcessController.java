@@ -6,8 +6,10 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.http.DrainRoutes;
 import dev.pulsecache.launcher.LauncherAttachment;
 import dev.pulsecache.launcher.ProcessReport;
+import dev.pulsecache.runtime.Cordon;
 import dev.pulsecache.sidecar.Sidecar;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,7 +64,7 @@ final class ProcessController {
 
   /**
    * Starts those of {@code processes} that are not running and waits until all are ready that can
-   * be. On failure, kills the ones that it started.
+   * be. On failure, kills the ones that it started, except those that serve a running cluster.
    */
   void startAll(ClusterConfig config, List<? extends ProcessConfig> processes)
       throws IOException, InterruptedException {
@@ -111,6 +113,7 @@ final class ProcessController {
       Semaphore permits)
       throws IOException, InterruptedException {
     Queue<String> startedIds = new ConcurrentLinkedQueue<>();
+    boolean wasRunning = !state.listRunningIds().isEmpty();
     try {
       List<Startup> startups =
           ConcurrentTasks.runAll(
@@ -126,14 +129,27 @@ final class ProcessController {
                       report.ready()
                           || !waitsForPeers
                           || Sidecar.isSidecar(config, startup.process)
-                          || !listStoppedPeerIds(config, startup.process).isEmpty()));
+                          || !listStoppedPeerIds(config, startup.process).isEmpty()
+                          || isDrained(startup.process)));
       if (isStoreRunning(config)) {
         waitForCacheState(startups);
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
+      for (ProcessConfig process : processes) {
+        if (wasRunning && fetchReport(process).filter(ProcessReport::ready).isPresent()) {
+          startedIds.remove(process.id());
+        }
+      }
       killAll(startedIds);
       throw e;
     }
+  }
+
+  /** Only {@code pulse zone undrain} makes such a process ready. */
+  private boolean isDrained(ProcessConfig process) {
+    return DrainRoutes.fetchReport(adminClient.get(), process.adminAddress())
+        .handle((report, _) -> report != null && report.stage() != Cordon.Stage.SERVING)
+        .join();
   }
 
   private boolean isStoreRunning(ClusterConfig config) {

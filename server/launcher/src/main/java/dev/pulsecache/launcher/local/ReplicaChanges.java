@@ -37,6 +37,12 @@ public final class ReplicaChanges {
 
   /** Gives a shard five replicas, and waits until they are ready. It may be repeated. */
   public void addReplicas(ShardConfig shard) throws IOException, InterruptedException {
+    try (var _ = cluster.lockReplicas()) {
+      growShard(cluster.getConfig().store().shards().get(shard.index()));
+    }
+  }
+
+  private void growShard(ShardConfig shard) throws IOException, InterruptedException {
     List<ReplicaConfig> replicas = new ArrayList<>(shard.replicas());
     if (replicas.size() < ShardConfig.MAX_REPLICA_COUNT) {
       checkReadyToGrow(shard);
@@ -83,13 +89,22 @@ public final class ReplicaChanges {
    */
   public List<String> replaceReplica(String id, @Nullable Path dataDirectory)
       throws IOException, InterruptedException {
+    try (var _ = cluster.lockReplicas()) {
+      return replaceLocked(id, dataDirectory);
+    }
+  }
+
+  private List<String> replaceLocked(String id, @Nullable Path dataDirectory)
+      throws IOException, InterruptedException {
     ClusterConfig config = cluster.getConfig();
     if (!(config.getProcess(id) instanceof ReplicaConfig previous)) {
       throw new InvalidInputException(id + " is not a store replica");
     }
     Path directory =
         dataDirectory == null ? findUnusedDirectory(previous) : checkEmpty(dataDirectory);
-    cluster.checkStop(List.of(id));
+    if (!isEmpty(previous.dataDirectory())) {
+      checkDispensable(previous);
+    }
     ReplicaConfig replacement =
         new ClusterResolver(state)
             .createReplica(id, previous.shardIndex(), directory, previous.zone());
@@ -103,6 +118,19 @@ public final class ReplicaChanges {
     }
   }
 
+  /** Without a ready majority of others, the replica may have the only copy of a write. */
+  private void checkDispensable(ReplicaConfig replica) throws IOException, InterruptedException {
+    List<String> ids = List.of(replica.id());
+    try {
+      ShardMajority.checkRemainder(
+          cluster.getConfig(), ids, cluster.collectReadyPeerIds(ids)::contains);
+    } catch (LaunchException e) {
+      throw new LaunchException(
+          "%s. Start the others first. If the data of %s is unusable, stop it and move %s aside"
+              .formatted(e.getMessage(), replica.id(), replica.dataDirectory()));
+    }
+  }
+
   private Path findUnusedDirectory(ReplicaConfig replica) {
     return Stream.iterate(2, number -> number + 1)
         .map(number -> state.getDataDirectory(replica.id() + "." + number))
@@ -111,9 +139,13 @@ public final class ReplicaChanges {
         .orElseThrow();
   }
 
-  private static Path checkEmpty(Path directory) {
+  private static boolean isEmpty(Path directory) {
     String[] names = directory.toFile().list((_, name) -> !name.equals("lost+found"));
-    if (Files.exists(directory) && (names == null || names.length > 0)) {
+    return !Files.exists(directory) || (names != null && names.length == 0);
+  }
+
+  private static Path checkEmpty(Path directory) {
+    if (!isEmpty(directory)) {
       throw new InvalidInputException(
           "--data-directory: expected an empty or missing directory, found " + directory);
     }

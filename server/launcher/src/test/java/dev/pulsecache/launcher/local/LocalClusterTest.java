@@ -11,6 +11,8 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.http.DrainRoutes;
+import dev.pulsecache.runtime.Cordon.Stage;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 public class LocalClusterTest {
@@ -86,6 +89,58 @@ public class LocalClusterTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> cluster.getStatus().stream().allMatch(ProcessStatus::ready));
     }
+  }
+
+  @Test
+  void replacesNoReplicaWithDataWhileItsShardHasNoMajority() throws Exception {
+    try (LocalCluster cluster = startStore()) {
+      cluster.killProcesses(List.of("store-0-0", "store-0-1"));
+      long pid = cluster.getPid("store-0-2").orElseThrow();
+
+      assertThatThrownBy(() -> new ReplicaChanges(cluster).replaceReplica("store-0-2", null))
+          .hasMessageContaining("Start the others first");
+
+      assertThat(cluster.getPid("store-0-2")).hasValue(pid);
+    }
+  }
+
+  @Test
+  void repeatedResizeStartsAShardWhoseStartHasFailed() throws Exception {
+    try (LocalCluster cluster = startStore()) {
+      cluster.resizeStore(2);
+      cluster.killProcesses(List.of("store-1-0", "store-1-1", "store-1-2"));
+
+      cluster.resizeStore(2);
+
+      assertThat(cluster.getStatus()).allMatch(status -> status.pid().isPresent());
+    }
+  }
+
+  @Test
+  @Timeout(150) // Below the time for which a start waits.
+  void startsAProcessBesideADrainedOne() throws Exception {
+    try (LocalCluster cluster = startCluster(directory, 0)) {
+      Address gateway = cluster.getConfig().getProcess("gateway-0").adminAddress();
+      await()
+          .ignoreExceptions()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  DrainRoutes.requestStage(cluster.getAdminClient(), gateway, Stage.UNREADY)
+                          .join()
+                          .stage()
+                      == Stage.UNREADY);
+      cluster.killProcess("worker-0");
+
+      cluster.startAll();
+
+      assertThat(cluster.getPid("worker-0")).isPresent();
+    }
+  }
+
+  private LocalCluster startStore() throws Exception {
+    return LocalCluster.startOwned(
+        directory, ClusterFile.parse("store: {shards: 1}"), LaunchOptions.DEFAULT);
   }
 
   @Test

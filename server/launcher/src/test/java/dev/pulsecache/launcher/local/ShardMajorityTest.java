@@ -25,5 +25,7 @@ class ShardMajorityTest {
             "Without [store-0-0, store-0-3], shard 0 would stop: it needs 3 of its 5 replicas");
     assertThatCode(() -> ShardMajority.checkStop(config, zone, zone::contains))
         .doesNotThrowAnyException();
+    assertThatThrownBy(() -> ShardMajority.checkRemainder(config, zone, zone::contains))
+        .hasMessageContaining("shard 0 would stop");
   }
 }
