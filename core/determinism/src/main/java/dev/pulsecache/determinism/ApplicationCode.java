@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * call. Thread-safe.
  */
 public final class ApplicationCode {
-  /** A reversed domain name, or else the first package component. */
+  /** A reversed domain name, an account at a code host, or else the first package component. */
   private static final Pattern ORGANIZATION_PREFIX =
-      Pattern.compile("((com|org|net|edu|gov|dev|app|biz|info|tech|\\w\\w)\\.)?[^.]+\\.");
+      Pattern.compile(
+          "((com|io)\\.git(hub|lab)\\.|(com|org|net|edu|gov|dev|app|biz|info|tech|\\w\\w)\\.)?[^.]+\\.");
+
+  /** The hooks themselves use this library, so a hook in it would recurse. */
+  private static final String HOOK_DEPENDENCY_PREFIX = "com.github.benmanes.caffeine.";
 
   /** An application in one of these packages shares it with libraries on the allowlist. */
   private static final List<String> LIBRARY_PREFIXES =
@@ -34,7 +38,15 @@ public final class ApplicationCode {
 
   /** Parts of the names of the classes that frameworks generate in the application's packages. */
   private static final String[] GENERATED_CLASS_MARKERS = {
-    "$$SpringCGLIB$$", "$$EnhancerBy", ".$Proxy", "$Hibernate", "__Accessor_", "__Instantiator_"
+    "$$SpringCGLIB$$",
+    "$$EnhancerBy",
+    ".$Proxy",
+    "$HibernateAccessOptimizer",
+    "$HibernateBasicProxy",
+    "$HibernateInstantiator",
+    "$HibernateProxy",
+    "__Accessor_",
+    "__Instantiator_"
   };
 
   /**
@@ -88,6 +100,16 @@ public final class ApplicationCode {
     FieldAccess.assignmentListener = listener;
   }
 
+  /** Checks a read of {@code field} by reflection, as if the application's code had made it. */
+  public static void checkReflectiveRead(Field field, @Nullable Object owner) {
+    FieldAccess.checkReflectiveRead(field, owner);
+  }
+
+  /** Passes an assignment of {@code field} by reflection to the assignment listener. */
+  public static void reportReflectiveAssignment(Field field, @Nullable Object owner) {
+    FieldAccess.reportReflectiveAssignment(field, owner);
+  }
+
   /**
    * Also checks the captured values of each lambda when it runs. A framework needs this, because it
    * calls lambdas that no checked field leads to. Call it before adding a package.
@@ -138,7 +160,7 @@ public final class ApplicationCode {
 
   /** Runs for every class that loads, so it uses no lambda, which would load more. */
   public static boolean isSelected(String className, @Nullable ProtectionDomain domain) {
-    if (isGenerated(className)) {
+    if (isGenerated(className) || className.startsWith(HOOK_DEPENDENCY_PREFIX)) {
       return false;
     }
     for (Selection selection : selections) {

@@ -1,10 +1,13 @@
 package dev.pulsecache.determinism;
 
 import dev.pulsecache.determinism.ValueInspector.Inspection;
+import dev.pulsecache.determinism.allowlist.Profile;
 import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,8 +107,10 @@ public final class CheckedRun {
   private final RunListener listener;
   private final AllocatedObjects allocatedObjects = new AllocatedObjects();
 
-  /** The objects that are given or captured. */
-  private @Nullable IdentityHashMap<Object, Origin> origins;
+  private @Nullable AllocatedObjects capturedObjects;
+
+  /** They are reachable from the request or its thread in any case. */
+  private @Nullable Set<Object> givenObjects;
 
   private @Nullable Set<Object> codecOwners;
   private volatile @Nullable Violation firstViolation;
@@ -187,6 +192,25 @@ public final class CheckedRun {
     return run != null && run.firstViolation == null;
   }
 
+  /**
+   * Returns whether {@code decoder} and all parts of its immutable result pass the checks of a Java
+   * handler without any declaration. It is for a thread that has not {@link #hasPassedChecks}.
+   */
+  public static boolean checkDecoder(Supplier<?> decoder) {
+    CodePolicy policy = CodePolicy.getDefault(Profile.JAVA_HANDLER);
+    var run = new CheckedRun(policy);
+    Object value;
+    try (var _ = run.enter()) {
+      value = decoder.get();
+    }
+    // The constructor of another library's record has no hook.
+    return run.firstViolation == null
+        && new ValueInspector(policy, _ -> false, /* isDeclared= */ true)
+                .inspectValue(Optional.ofNullable(value))
+                .defect()
+            == null;
+  }
+
   /** Ends all checks of a run that will not be cached. */
   public void stopChecks() {
     isStopped = true;
@@ -230,6 +254,14 @@ public final class CheckedRun {
   public void addGivenObject(Object object) {
     addObject(object, Origin.GIVEN);
     recordLoggableObject(object.getClass());
+    // A key has only the class of a method reference, and not what its target reads.
+    Violation call =
+        object.getClass().isHidden()
+            ? ValueInspector.findUnlistedReference(object.getClass(), policy)
+            : null;
+    if (call != null) {
+      reportViolation(call);
+    }
   }
 
   void addAllocatedObject(Object object) {
@@ -252,19 +284,24 @@ public final class CheckedRun {
   }
 
   private synchronized boolean tryAddObject(Object object, Origin origin) {
-    if (allocatedObjects.getCount() + (origins == null ? 0 : origins.size()) >= MAX_OWNED_COUNT) {
+    if (allocatedObjects.getCount() + (capturedObjects == null ? 0 : capturedObjects.getCount())
+        >= MAX_OWNED_COUNT) {
       return false;
     }
-    if (origin == Origin.ALLOCATED) {
-      allocatedObjects.addObject(object);
-      return true;
-    }
-    if (origins == null) {
-      origins = new IdentityHashMap<>();
-    }
-    Origin previous = origins.put(object, origin);
-    if (previous != null && previous.compareTo(origin) < 0) {
-      origins.put(object, previous);
+    switch (origin) {
+      case ALLOCATED -> allocatedObjects.addObject(object);
+      case GIVEN -> {
+        if (givenObjects == null) {
+          givenObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+        }
+        givenObjects.add(object);
+      }
+      case CAPTURED -> {
+        if (capturedObjects == null) {
+          capturedObjects = new AllocatedObjects();
+        }
+        capturedObjects.addIfAbsent(object);
+      }
     }
     return true;
   }
@@ -272,8 +309,12 @@ public final class CheckedRun {
   private synchronized @Nullable Origin findOrigin(Object object) {
     if (allocatedObjects.containsObject(object)) {
       return Origin.ALLOCATED;
+    } else if (givenObjects != null && givenObjects.contains(object)) {
+      return Origin.GIVEN;
     }
-    return origins == null ? null : origins.get(object);
+    return capturedObjects != null && capturedObjects.containsObject(object)
+        ? Origin.CAPTURED
+        : null;
   }
 
   /**

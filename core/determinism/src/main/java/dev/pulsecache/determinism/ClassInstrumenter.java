@@ -1,5 +1,7 @@
 package dev.pulsecache.determinism;
 
+import dev.pulsecache.determinism.allowlist.GeneratedCode;
+import dev.pulsecache.determinism.allowlist.Profile;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Instruments the application's classes, and remembers the outcome for each. Thread-safe. */
@@ -57,7 +60,7 @@ final class ClassInstrumenter implements ClassFileTransformer {
               ClassFile.StackMapsOption.DROP_STACK_MAPS,
               ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
       ClassModel model = classFile.parse(bytes);
-      if (GeneratedCode.isGenerated(model)) {
+      if (isLibraryCode(model, loader)) {
         return null;
       }
       checkSupported(model, loader);
@@ -69,6 +72,18 @@ final class ClassInstrumenter implements ClassFileTransformer {
       setOutcome(loader, className, new Failed(String.valueOf(e.getMessage())));
       return null;
     }
+  }
+
+  /** The allowlist covers these generated classes, which assign memoized values to their fields. */
+  private static boolean isLibraryCode(ClassModel model, ClassLoader loader) {
+    Stream<String> supertypeNames =
+        Stream.concat(model.superclass().stream(), model.interfaces().stream())
+            .map(supertype -> supertype.asInternalName().replace('/', '.'));
+    return GeneratedCode.hasGrpcAnnotation(model)
+        || (!model.flags().has(AccessFlag.INTERFACE)
+            && supertypeNames.anyMatch(Allowlists.getAllowlist(Profile.GRPC)::containsSubtypesOf)
+            && GeneratedCode.isGenerated(
+                model.thisClass().asInternalName().replace('/', '.'), loader));
   }
 
   private static void checkSupported(ClassModel model, ClassLoader loader) {
@@ -92,9 +107,7 @@ final class ClassInstrumenter implements ClassFileTransformer {
     return classFile.transformClass(
         model,
         (builder, element) -> {
-          if (element instanceof MethodModel method
-              && method.code().isPresent()
-              && !HookInserter.isGenerated(method.methodName().stringValue())) {
+          if (element instanceof MethodModel method && method.code().isPresent()) {
             int captureCount =
                 Captures.areChecked
                     ? references.stream()

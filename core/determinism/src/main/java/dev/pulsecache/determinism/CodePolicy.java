@@ -2,6 +2,7 @@ package dev.pulsecache.determinism;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pulsecache.determinism.ValueInspector.Inspection;
+import dev.pulsecache.determinism.allowlist.ExpiringInputs;
 import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.SharedValues;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
@@ -20,6 +21,10 @@ public final class CodePolicy {
    * @param call if not null, that object may call this unlisted member
    */
   record Defect(Class<?> type, @Nullable Violation call) {
+    boolean isCoveredByExpiry() {
+      return call == null ? ExpiringInputs.containsClass(type) : call.isCoveredByExpiry();
+    }
+
     String describe() {
       String failure = ApplicationCode.findFailure(type);
       return failure == null
@@ -62,6 +67,14 @@ public final class CodePolicy {
         .executor(Runnable::run)
         .<Object, Inspection>build()
         .asMap();
+  }
+
+  /** Returns the policy of {@code profile} that has no declaration. */
+  static CodePolicy getDefault(Profile profile) {
+    return DEFAULT_POLICIES.stream()
+        .filter(policy -> policy.profile == profile)
+        .findFirst()
+        .orElseThrow();
   }
 
   static boolean isAlwaysPermitted(Object value) {

@@ -1,5 +1,8 @@
 package dev.pulsecache.determinism;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
 import dev.pulsecache.determinism.allowlist.SharedValues;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -40,6 +43,22 @@ final class FieldAccess {
               .filter(Field::trySetAccessible)
               .map(field -> new FieldAccess(location, field))
               .toList();
+        }
+      };
+
+  /** By name, the checked fields that a class of the application declares. */
+  private static final ClassValue<Map<String, FieldAccess>> REFLECTIVE_ACCESSES =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, FieldAccess> computeValue(Class<?> type) {
+          var location = new Location(Field.class, "get");
+          return Stream.of(
+                  ApplicationCode.contains(type) && !type.isHidden()
+                      ? type.getDeclaredFields()
+                      : new Field[0])
+              .filter(field -> isChecked(field) && field.trySetAccessible())
+              .collect(
+                  toUnmodifiableMap(Field::getName, field -> new FieldAccess(location, field)));
         }
       };
 
@@ -144,20 +163,58 @@ final class FieldAccess {
     AtomicBoolean isTracked = getTrackingFlag(field);
     boolean isChecked = isChecked(field);
     return owner -> {
-      BiConsumer<@Nullable Object, Field> listener = assignmentListener;
-      if (listener != null) {
+      if (assignmentListener != null) {
         VarHandle.fullFence(); // A run that sets the flag later reads the new value.
         if (isTracked.get()) {
-          try (var _ = CheckedRun.suspend()) {
-            listener.accept(owner, field);
-          }
+          reportAssignment(owner, field);
         }
+
         CheckedRun run = isChecked ? CheckedRun.findCurrent() : null;
         if (run != null && (owner == null || !run.isAllocated(owner))) {
           run.reportSharedAssignment(owner, field);
         }
       }
     };
+  }
+
+  private static void reportAssignment(@Nullable Object owner, Field field) {
+    BiConsumer<@Nullable Object, Field> listener = assignmentListener;
+    if (listener != null) {
+      try (var _ = CheckedRun.suspend()) {
+        listener.accept(owner, field);
+      }
+    }
+  }
+
+  /** Runs after every assignment by reflection in the JVM. */
+  static void reportReflectiveAssignment(Field field, @Nullable Object owner) {
+    VarHandle.fullFence();
+    AtomicBoolean isTracked = TRACKING_FLAGS.get(field.getDeclaringClass()).get(field.getName());
+    if (isTracked != null && isTracked.get()) {
+      reportAssignment(Modifier.isStatic(field.getModifiers()) ? null : owner, field);
+    }
+  }
+
+  /** Runs before the read. A library's own fields are covered by its entries and declarations. */
+  static void checkReflectiveRead(Field field, @Nullable Object owner) {
+    CheckedRun.Activation activation = CheckedRun.findActivation();
+    CheckedRun run = activation == null ? null : activation.findRun();
+    if (activation == null || run == null) {
+      return;
+    }
+    FieldAccess access = REFLECTIVE_ACCESSES.get(field.getDeclaringClass()).get(field.getName());
+    boolean isStatic = Modifier.isStatic(field.getModifiers());
+    boolean isShared =
+        access != null
+            && (isStatic
+                || (field.getDeclaringClass().isInstance(owner)
+                    && !activation.isRecentlyOwned(requireNonNull(owner))
+                    && !activation.ownsObject(owner)));
+    Violation violation =
+        isShared ? requireNonNull(access).checkSharedRead(run, isStatic ? null : owner) : null;
+    if (violation != null) {
+      run.reportViolation(violation);
+    }
   }
 
   /** Checks, as if {@code run} had read them, the fields that a codec would read by reflection. */
@@ -232,7 +289,7 @@ final class FieldAccess {
     if (!isFinal(field) || !Modifier.isStatic(field.getModifiers())) {
       return false;
     }
-    Object value = readValue(field, null);
+    Object value = readUnchecked(field, null);
     return value != null && !Clients.isUntyped(field, value) && CodePolicy.isAlwaysPermitted(value);
   }
 
@@ -257,6 +314,13 @@ final class FieldAccess {
           .orElse(null);
     } catch (LinkageError _) {
       return null;
+    }
+  }
+
+  /** Keeps a hook in {@link Field#get} from taking this read for the run's own. */
+  private static @Nullable Object readUnchecked(Field field, @Nullable Object owner) {
+    try (var _ = CheckedRun.suspend()) {
+      return readValue(field, owner);
     }
   }
 
@@ -324,7 +388,7 @@ final class FieldAccess {
         return createViolation(policy, "is not final", null);
       }
     }
-    Object value = field.getType().isPrimitive() ? null : readValue(field, owner);
+    Object value = field.getType().isPrimitive() ? null : readUnchecked(field, owner);
     if (value == null || verdict.containsValue(value)) {
       return null;
     }

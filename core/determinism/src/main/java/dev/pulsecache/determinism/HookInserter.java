@@ -155,6 +155,17 @@ final class HookInserter implements CodeTransform {
       code.with(element);
       return;
     }
+    if (isGenerated(method.methodName().stringValue())) {
+      // Hibernate's enhancer moves each access of an entity's field into such a method.
+      if (element instanceof FieldInstruction access
+          && isChecked(access)
+          && !access.owner().asInternalName().startsWith("org/hibernate/")) {
+        instrumentAccess(code, access);
+      } else {
+        code.with(element);
+      }
+      return;
+    }
     if (element instanceof Instruction) {
       for (Conversion conversion : conversions.getOrDefault(index, Set.of())) {
         code.invokedynamic(

@@ -2,7 +2,6 @@ package dev.pulsecache.determinism;
 
 import dev.pulsecache.determinism.CodePolicy.Defect;
 import dev.pulsecache.determinism.allowlist.Profile;
-import dev.pulsecache.determinism.allowlist.SharedValues;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -47,6 +47,14 @@ final class ValueInspector {
             base = base.getSuperclass();
           }
           return (base == Object.class || base == Enum.class) && listCodecFields(type).isEmpty();
+        }
+      };
+
+  private static final ClassValue<Boolean> IS_APPLICATION_PROXY =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return CodePolicy.getDefault(Profile.JAVA_HANDLER).sharedValues.isApplicationProxy(type);
         }
       };
 
@@ -122,9 +130,8 @@ final class ValueInspector {
 
   /** Keeps a defect that no expiry accounts for. */
   private void recordDefect(Defect next) {
-    if (defect == null
-        || defect.call() != null
-        || !SharedValues.holdsApplicationState(defect.type(), ApplicationCode::contains)) {
+    if (defect == null || defect.isCoveredByExpiry()) {
+
       defect = next;
     }
   }
@@ -138,7 +145,7 @@ final class ValueInspector {
 
   private boolean isExempt(Object part) {
     Class<?> type = part.getClass();
-    Violation call = type.isHidden() ? findUnlistedReference(type) : null;
+    Violation call = type.isHidden() ? findUnlistedReference(type, policy) : null;
     if (call != null) {
       recordDefect(new Defect(type, call));
     }
@@ -164,6 +171,7 @@ final class ValueInspector {
     Class<?> type = value.getClass();
     return isContainer(value)
         || value instanceof Optional
+        || IS_APPLICATION_PROXY.get(type)
         || ((type.isRecord() || type.isHidden()) && ApplicationCode.contains(type));
   }
 
@@ -297,7 +305,7 @@ final class ValueInspector {
    * The class of a method reference cannot be instrumented, and does not tell its target. So each
    * expression that may have created it must be permitted.
    */
-  private @Nullable Violation findUnlistedReference(Class<?> lambdaClass) {
+  static @Nullable Violation findUnlistedReference(Class<?> lambdaClass, CodePolicy policy) {
     if (!(ApplicationCode.findOutcome(lambdaClass)
         instanceof ClassInstrumenter.Instrumented(List<MethodReference> references))) {
       return null;
@@ -305,7 +313,7 @@ final class ValueInspector {
     return references.stream()
         .filter(reference -> reference.mayCreate(lambdaClass))
         .flatMap(reference -> Stream.ofNullable(reference.findViolation(lambdaClass, policy)))
-        .findFirst()
+        .min(Comparator.comparing(Violation::isCoveredByExpiry))
         .orElse(null);
   }
 }

@@ -1,5 +1,6 @@
 package dev.pulsecache.determinism;
 
+import dev.pulsecache.determinism.allowlist.ExpiringInputs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 public record Violation(Kind kind, String member, String message, @Nullable Class<?> mutableClass) {
   Violation(Kind kind, String member, String message) {
     this(kind, member, message, null);
+  }
+
+  /** Returns whether the cause is one of the {@link ExpiringInputs}. */
+  public boolean isCoveredByExpiry() {
+    return switch (kind) {
+      case UNLISTED_CALL -> ExpiringInputs.containsMember(member);
+      case SHARED_STATE -> mutableClass != null && ExpiringInputs.containsClass(mutableClass);
+      case UNCHECKED_CODE -> false;
+    };
   }
 
   public enum Kind {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.api.PulseConstant;
 import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +32,9 @@ class CheckedRunTest {
   private static final Line MUTABLE_LINE = new Line(new ArrayList<>());
   private static final PublicFields PUBLIC_FIELDS = new PublicFields();
   private static final AtomicInteger RUN_COUNT = new AtomicInteger();
+  private static final EnhancedEntity SHARED_ENTITY = new EnhancedEntity();
+  private static final RateSource RATE_PROXY = createProxy();
+  @PulseConstant private static final RateSource DECLARED_PROXY = createProxy();
   private static long assignedValue;
 
   private record Line(List<String> names) {}
@@ -63,6 +68,32 @@ class CheckedRunTest {
     }
   }
 
+  /** Has the accessor that Hibernate's bytecode enhancement generates. */
+  @SuppressWarnings("IdentifierName")
+  private static final class EnhancedEntity {
+    private int vat;
+
+    int getVat() {
+      return $$_hibernate_read_vat();
+    }
+
+    int $$_hibernate_read_vat() {
+      var _ = System.identityHashCode(this); // Stands for the calls of Hibernate's interceptor.
+      return vat;
+    }
+  }
+
+  interface RateSource {
+    int getRate();
+  }
+
+  /** Its name contains that of Hibernate. */
+  static final class HibernateSettings {
+    static int getBatchSize() {
+      return 1;
+    }
+  }
+
   private static final class Dice extends Random {
     private static final long serialVersionUID = 1;
   }
@@ -79,6 +110,12 @@ class CheckedRunTest {
   static void instrumentTests() {
     ApplicationCode.enableCaptureChecks();
     ApplicationCode.addOrganization(CheckedRunTest.class);
+  }
+
+  private static RateSource createProxy() {
+    return (RateSource)
+        Proxy.newProxyInstance(
+            RateSource.class.getClassLoader(), new Class<?>[] {RateSource.class}, (_, _, _) -> 1);
   }
 
   private static CodePolicy createPolicy(String... trustedCalls) {
@@ -304,5 +341,57 @@ class CheckedRunTest {
 
     assertThat(run.getViolation()).isNull();
     assertThat(assignedNames).containsExactly("assignedValue", "count");
+  }
+
+  @Test
+  void checksFieldOfEnhancedEntity() {
+    assertThat(findMember(() -> SHARED_ENTITY.getVat())).endsWith("EnhancedEntity.vat");
+    assertThat(findMember(() -> new EnhancedEntity().getVat())).isNull();
+  }
+
+  @Test
+  void instrumentsClassWhoseNameResemblesAGeneratedOne() {
+    assertThat(findMember(() -> HibernateSettings.getBatchSize())).isNull();
+  }
+
+  @Test
+  void acceptsProxyOnlyIfAllMembersOfItsTypeAreDeclared() {
+    String typeName = RateSource.class.getName();
+
+    assertThat(findMember(() -> RATE_PROXY.getRate(), typeName + ".logRate"))
+        .isEqualTo(PREFIX + ".RATE_PROXY");
+    assertThat(findMember(() -> DECLARED_PROXY.getRate())).isEqualTo(PREFIX + ".DECLARED_PROXY");
+    assertThat(findMember(() -> RATE_PROXY.getRate() + DECLARED_PROXY.getRate(), typeName + ".*"))
+        .isNull();
+  }
+
+  @Test
+  void doesNotRetainTemporaryObjects() {
+    var run = new CheckedRun(createPolicy(), _ -> {});
+    List<WeakReference<Object>> references = new ArrayList<>();
+    executeRun(run, () -> references.add(new WeakReference<>(new Counter())));
+    executeRun(
+        run,
+        () -> {
+          byte[] buffer = new byte[1];
+          Supplier<Integer> lambda = () -> buffer.length;
+          return references.add(new WeakReference<>(buffer)) ? lambda.get() : 0;
+        });
+
+    System.gc();
+
+    assertThat(references).hasSize(2).allMatch(reference -> reference.refersTo(null));
+    assertThat(run.isAllocated(this)).isFalse(); // Also keeps the run reachable.
+  }
+
+  @Test
+  void reportsUntrackedClientDespiteDeclarations() {
+    Supplier<?> code =
+        () -> {
+          CheckedRun.reportUntrackedClient("another cache");
+          return 1;
+        };
+
+    assertThat(findMember(code, PREFIX + ".*")).isEqualTo("another cache");
   }
 }

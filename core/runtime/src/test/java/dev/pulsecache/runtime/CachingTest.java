@@ -16,6 +16,7 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.CachedResponse;
@@ -237,6 +238,7 @@ class CachingTest {
 
   @Test
   void sharesOnlyImmutableDecodedValues() {
+    ApplicationCode.addOrganization(Basket.class);
     var getArray = ReadEndpoint.of("leaf.get_array", Integer.class, int[].class);
     var getBasket = ReadEndpoint.of("leaf.get_basket", Integer.class, Basket.class);
     List<Basket> baskets = new CopyOnWriteArrayList<>();

@@ -43,6 +43,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   SessionTest.SessionController.class,
   SessionTest.CallerController.class,
   RenderingTest.RenderingController.class,
+  RepeatedUseTest.Fee.class,
+  RepeatedUseTest.RepeatedController.class,
   PlaceholderTest.PlaceholderController.class,
   BindingTest.BindingFilter.class,
   BindingTest.BindingController.class,

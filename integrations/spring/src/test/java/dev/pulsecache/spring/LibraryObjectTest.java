@@ -252,6 +252,7 @@ class LibraryObjectTest {
         "count-reference",
         "permits",
         "uptime",
+        "expiry",
         "expiring-messages",
         "expiring-bundle"
       })
@@ -261,7 +262,7 @@ class LibraryObjectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"constants", "table", "metered", "expiry", "bundle", "messages"})
+  @ValueSource(strings = {"constants", "table", "metered", "bundle", "messages"})
   void cachesSafeResultAtCaller(String kind) {
     assertThat(waitForHit(front, "/relay?path=/library/safe-object/" + kind)).isEqualTo("100");
   }

@@ -48,6 +48,7 @@ final class TestServices implements AutoCloseable {
           FrameworkHolderTest.CountingSources.class.getName() + ".*",
           NativeInputTest.NativeController.class.getName() + ".logDuration",
           ObservedRequestTest.CarrierController.class.getName() + ".*",
+          RepeatedUseTest.RepeatedController.class.getName() + ".evaluateExpression",
           TaskTest.TaskController.class.getName() + ".readInCoroutine",
           TaskTest.class.getName() + ".PairingExecutor.*",
           UnlistedInputTest.ComponentController.class.getName() + ".createMapper");
@@ -83,7 +84,9 @@ final class TestServices implements AutoCloseable {
           """);
       PostgresSchema.installSchema(connection);
     }
-    cluster = new StoreCluster(directory, 1, Map.of("front", 1, "back", 1), Map.of(), _ -> {});
+    cluster =
+        new StoreCluster(
+            directory, 1, Map.of("front", 1, "back", 1), Map.of("lease", Map.of()), _ -> {});
     cluster.stopProcess("front-0");
     cluster.stopProcess("back-0");
     writeClusterFile(0);
@@ -92,7 +95,7 @@ final class TestServices implements AutoCloseable {
   }
 
   private static void writeClusterFile(int auditSampleRate) throws IOException {
-    ClusterFile.parse("{services: {front: {}, back: {}}, lease: {duration: 4s}}")
+    ClusterFile.parse("{services: {front: {}, back: {}}}")
         .withField("audit_sample_rate", auditSampleRate)
         .withProcesses(cluster.getConfig().getProcesses())
         .write(directory.resolve("cluster.yaml"));

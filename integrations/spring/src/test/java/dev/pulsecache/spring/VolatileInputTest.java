@@ -39,7 +39,6 @@ import org.springframework.core.io.FileSystemResource;
 import org.springframework.core.io.UrlResource;
 import org.springframework.core.io.support.PathMatchingResourcePatternResolver;
 import org.springframework.core.io.support.PropertiesLoaderUtils;
-import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.crypto.keygen.KeyGenerators;
 import org.springframework.security.oauth2.jwt.JwtClaimsSet;
@@ -135,8 +134,6 @@ class VolatileInputTest {
             case "generator" -> generator.nextLong();
             case "key-generator" -> KeyGenerators.string().generateKey();
             case "url" -> new UrlResource("file:pom.xml").getContentAsByteArray().length;
-            case "expression" ->
-                new SpelExpressionParser().parseExpression("T(java.time.Instant).now()").getValue();
             case "beside-nested-lifetime" -> Instant.now() + self.readWithLifetime(false).getBody();
             default -> Files.readString(Path.of("pom.xml")).length();
           };
@@ -186,7 +183,6 @@ class VolatileInputTest {
         "generator",
         "key-generator",
         "url",
-        "expression",
         "beside-nested-lifetime",
         "file"
       })

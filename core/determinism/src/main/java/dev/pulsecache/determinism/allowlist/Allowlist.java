@@ -66,7 +66,7 @@ public final class Allowlist {
     }
     if (hierarchy.isApplicationClass(declaringType.name())
         || isPlainEnumMember(declaringType, member)
-        || isListed(member, declaringType, supertypes)) {
+        || isListed(member, declaringType, supertypes, hierarchy.loader)) {
       return null;
     }
     return (hierarchy.isApplicationClass(ownerName) ? declaringType.name() : ownerName)
@@ -83,7 +83,8 @@ public final class Allowlist {
             || member.equals(new Member("valueOf", "(String)")));
   }
 
-  private boolean isListed(Member member, ClassInfo declaringType, List<ClassInfo> supertypes) {
+  private boolean isListed(
+      Member member, ClassInfo declaringType, List<ClassInfo> supertypes, ClassLoader loader) {
     boolean isVirtual =
         !member.parameters().isEmpty()
             && !member.name().equals(Member.CONSTRUCTOR_NAME)
@@ -95,7 +96,7 @@ public final class Allowlist {
           isDeclaringType
               || (isVirtual && type.memberFlags().containsKey(member))
               || (precedesDeclaration && !declaringType.hasFlag(AccessFlag.PUBLIC));
-      if (isCovered && findEntries(type).anyMatch(entry -> entry.permitsMember(member))) {
+      if (isCovered && findEntries(type, loader).anyMatch(entry -> entry.permitsMember(member))) {
         return true;
       }
       precedesDeclaration &= !isDeclaringType;
@@ -119,22 +120,30 @@ public final class Allowlist {
   Stream<Entry> findEntries(Class<?> type) {
     return findEntries(
         type.getName(),
+        type.getClassLoader(),
         Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
             .map(Class::getName));
   }
 
-  private Stream<Entry> findEntries(ClassInfo type) {
+  private Stream<Entry> findEntries(ClassInfo type, ClassLoader loader) {
     return findEntries(
         type.name(),
+        loader,
         Stream.concat(Stream.ofNullable(type.superclass()), type.interfaces().stream()));
   }
 
-  private Stream<Entry> findEntries(String className, Stream<String> directSupertypeNames) {
+  private Stream<Entry> findEntries(
+      String className, @Nullable ClassLoader loader, Stream<String> directSupertypeNames) {
     return Stream.concat(
-        findEntries(className),
-        directSupertypeNames.flatMap(
-            name ->
-                entriesByClassName.getOrDefault(Entry.SUBTYPE_PREFIX + name, List.of()).stream()));
+            findEntries(className),
+            directSupertypeNames.flatMap(
+                name ->
+                    entriesByClassName
+                        .getOrDefault(Entry.SUBTYPE_PREFIX + name, List.of())
+                        .stream()))
+        .filter(
+            entry ->
+                !entry.requiresGeneratedClass() || GeneratedCode.isGenerated(className, loader));
   }
 
   Stream<Entry> findEntries(String className) {

@@ -40,7 +40,7 @@ public final class ClassHierarchy {
     }
   }
 
-  private final ClassLoader loader;
+  final ClassLoader loader;
   private final Predicate<String> isApplicationClass;
   private final Map<String, Optional<ClassInfo>> classesByName = new ConcurrentHashMap<>();
 
@@ -88,17 +88,20 @@ public final class ClassHierarchy {
     // Not computeIfAbsent: reading a resource may load a class, whose transformation recurses.
     Optional<ClassInfo> info = classesByName.get(className);
     if (info == null) {
-      info = readClass(className);
+      info = readModel(className, loader).map(ClassHierarchy::describeClass);
       classesByName.putIfAbsent(className, info);
     }
     return info;
   }
 
-  private Optional<ClassInfo> readClass(String className) {
-    try (InputStream file = loader.getResourceAsStream(className.replace('.', '/') + ".class")) {
+  static Optional<ClassModel> readModel(String className, @Nullable ClassLoader loader) {
+    try (InputStream file =
+        requireNonNullElse(loader, ClassLoader.getPlatformClassLoader())
+            .getResourceAsStream(className.replace('.', '/') + ".class")) {
       return file == null
           ? Optional.empty()
-          : Optional.of(describeClass(ClassFile.of().parse(file.readAllBytes())));
+          : Optional.of(ClassFile.of().parse(file.readAllBytes()));
+
     } catch (IOException | IllegalArgumentException _) {
       return Optional.empty(); // Its members count as unlisted.
     }

@@ -11,7 +11,8 @@ import java.util.List;
  * inherits from a class that is not public, and the methods that override those.
  *
  * <p>With {@code <} before the first class, the entry is for the direct subtypes of its classes
- * instead. Use it only for the base types of generated code.
+ * instead. Such an entry, and one whose class starts with {@code *}, covers only {@link
+ * GeneratedCode}.
  *
  * <p>A lone {@code *} also admits what later versions add. Use it only for a class whose contract
  * is that of a value, or of a builder of values.
@@ -62,6 +63,10 @@ record Entry(Kind kind, Glob className, List<Glob> permittedMembers, List<Glob> 
     boolean matchesMember(Member member) {
       return matchesText(text.contains("(") ? member.toString() : member.name());
     }
+  }
+
+  boolean requiresGeneratedClass() {
+    return className.text().startsWith(SUBTYPE_PREFIX) || className.text().startsWith("*");
   }
 
   boolean permitsMember(Member member) {

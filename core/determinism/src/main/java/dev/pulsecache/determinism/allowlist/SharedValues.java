@@ -5,13 +5,11 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -61,7 +59,8 @@ public final class SharedValues {
 
   /**
    * Returns the class of an object that {@code value} leads to and that is neither immutable nor a
-   * tracked client, or null if there is none. It prefers one that {@link #holdsApplicationState}.
+   * tracked client, or null if there is none. It prefers one that is none of the {@link
+   * ExpiringInputs}.
    *
    * @param isTracked accepts the further objects whose state the caller tracks, such as the
    *     application's beans. It must not accept an arbitrary library's object, which may implement
@@ -87,7 +86,7 @@ public final class SharedValues {
       List<?> parts = listParts(object, layout);
       if (parts == null) {
         mutableClass = object.getClass();
-        if (holdsApplicationState(mutableClass, isApplicationClass)) {
+        if (!ExpiringInputs.containsClass(mutableClass)) {
           break;
         }
         continue;
@@ -104,16 +103,6 @@ public final class SharedValues {
   /** Returns whether {@link #findMutableClass} examines the elements of {@code object}. */
   public boolean isImmutableContainer(Object object) {
     return layouts.get(object.getClass()).category == Category.CONTAINER;
-  }
-
-  /** Tells the application's own state from a library's object, which an expiry may account for. */
-  public static boolean holdsApplicationState(
-      Class<?> type, Predicate<Class<?>> isApplicationClass) {
-    return type.isArray()
-        || Collection.class.isAssignableFrom(type)
-        || Map.class.isAssignableFrom(type)
-        || type.getPackageName().equals("java.util.concurrent.atomic")
-        || isApplicationClass.test(type);
   }
 
   /** Returns null if {@code object} itself is mutable, or if its parts are inaccessible. */
@@ -178,12 +167,23 @@ public final class SharedValues {
     } else if (kinds.contains(Entry.Kind.CONTAINER)) {
       return Category.CONTAINER;
     }
-    List<String> supertypes = listSupertypeNames(type);
+    List<String> supertypes = listSupertypes(type).stream().map(Class::getName).toList();
     boolean isAccepted =
-        supertypes.stream().anyMatch(allowlist::containsClient)
-            || supertypes.stream().anyMatch(trustedCalls::containsAllMembers)
-            || isUsableOnlyByDeclaredCalls(supertypes);
+        supertypes.stream().anyMatch(trustedCalls::containsAllMembers)
+            || (!isApplicationProxy(type)
+                && (supertypes.stream().anyMatch(allowlist::containsClient)
+                    || isUsableOnlyByDeclaredCalls(supertypes)));
+
     return isAccepted ? Category.ACCEPTED : Category.MUTABLE;
+  }
+
+  /**
+   * Returns whether {@code type} is unchecked, but has a supertype of the application. A call
+   * through that supertype passes no hook, whatever code it runs.
+   */
+  public boolean isApplicationProxy(Class<?> type) {
+    return !isApplicationClass.test(type.isHidden() ? type.getNestHost() : type)
+        && listSupertypes(type).stream().skip(1).anyMatch(isApplicationClass);
   }
 
   /** A declared method would be useless without its receiver. */
@@ -205,11 +205,12 @@ public final class SharedValues {
   }
 
   /** Includes {@code type}, but not Object. */
-  private static List<String> listSupertypeNames(Class<?> type) {
-    Set<String> names = new LinkedHashSet<>(List.of(type.getName()));
+  static List<Class<?>> listSupertypes(Class<?> type) {
+    Set<Class<?>> types = new LinkedHashSet<>(List.of(type));
     Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
-        .forEach(supertype -> names.addAll(listSupertypeNames(supertype)));
-    names.remove(Object.class.getName());
-    return List.copyOf(names);
+        .forEach(supertype -> types.addAll(listSupertypes(supertype)));
+    types.remove(Object.class);
+
+    return List.copyOf(types);
   }
 }

@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.call;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.determinism.CheckedRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +58,8 @@ final class ReceivedValues {
       if (!Arrays.equals(bytes, source.body)) {
         return bytes;
       }
-      if (shared != null) {
+      // Later runs execute no accessor, and so no check in it.
+      if (shared != null && CheckedRun.hasPassedChecks()) {
         shared.isExact = true;
       }
     }

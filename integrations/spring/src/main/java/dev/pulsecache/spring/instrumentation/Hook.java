@@ -182,11 +182,34 @@ public enum Hook {
       "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"
           + " resolvePlaceholders resolveRequiredPlaceholders"),
 
-  /** Runs what an annotation or a mapping file declares, which may read a clock. */
+  /** Starts a request, which a cache inside the client may answer without any I/O. */
+  CLIENT_REQUEST(
+      "org/springframework/web/client/DefaultRestClient$DefaultRequestBodyUriSpec exchangeInternal",
+      "*/springframework/web/client/RestTemplate doExecute",
+      "org/springframework/web/reactive/function/client/ExchangeFunctions$DefaultExchangeFunction exchange",
+      "feign/SynchronousMethodHandler executeAndDecode"),
+
+  /** A library reads the field of the argument, such as for a serializer or a statement. */
+  FIELD_READ(
+      "java/lang/reflect/Field get getBoolean getByte getChar getShort getInt getLong getFloat getDouble"),
+
+  /** Follows the assignment to the field of the argument. */
+  FIELD_WRITE(
+      "java/lang/reflect/Field set setBoolean setByte setChar setShort setInt setLong setFloat setDouble"),
+
+  /** A message converter renders a value, by whatever means its library has. */
+  BODY_CONVERSION(
+      "org/springframework/http/converter/AbstractHttpMessageConverter write",
+      "org/springframework/http/converter/AbstractGenericHttpMessageConverter write",
+      "org/springframework/http/converter/AbstractSmartHttpMessageConverter write"),
+
+  /** Precedes each evaluation, also one that is compiled or that reuses an earlier look-up. */
+  EXPRESSION_EVALUATION(
+      "org/springframework/expression/spel/standard/SpelExpression getValue",
+      "org/apache/ibatis/ognl/SimpleNode evaluateGetValueBody"),
+
+  /** Runs a constraint that reads the clock. */
   DECLARED_CODE(
-      "org/springframework/expression/spel/support/StandardTypeLocator findType",
-      "org/apache/ibatis/ognl/ASTStaticMethod getValueBody",
-      "org/apache/ibatis/ognl/ASTCtor getValueBody",
       "*/constraintvalidators/bv/time/AbstractInstantBasedTimeValidator isValid",
       "*/constraintvalidators/bv/time/AbstractEpochBasedTimeValidator isValid",
       "*/constraintvalidators/bv/time/AbstractJavaTimeValidator isValid"),

@@ -53,7 +53,12 @@ public record HookInserter(ClassDesc listeners, Hook hook, MethodModel method)
       callListener(code.aconst_null(), Hook.TIMED_WAIT_END);
       code.with(element);
     } else if (reportsReturn() && element instanceof ReturnInstruction) {
-      callListener(code.aconst_null(), hook);
+      if (hook == Hook.FIELD_WRITE) {
+        loadArgument(code);
+      } else {
+        code.aconst_null();
+      }
+      callListener(code, hook);
       code.with(element);
     } else if (reportsResult()
         && element instanceof ReturnInstruction exit
@@ -85,9 +90,9 @@ public record HookInserter(ClassDesc listeners, Hook hook, MethodModel method)
         || hook == Hook.LAMBDA_DEFINITION;
   }
 
-  /** A constructor's receiver is initialized only then. */
+  /** A constructor's receiver is initialized only then, and an assignment has taken effect. */
   private boolean reportsReturn() {
-    return method.methodName().equalsString("<init>");
+    return method.methodName().equalsString("<init>") || hook == Hook.FIELD_WRITE;
   }
 
   private void loadArgument(CodeBuilder code) {

@@ -85,6 +85,7 @@ public final class CacheablePostProcessor implements BeanPostProcessor {
       addAdvisor(proxy, target.getClass(), beanName);
       return bean;
     }
+    MethodValidator.checkProxiedClass(bean.getClass());
     var factory = new ProxyFactory(bean);
     factory.setProxyTargetClass(true);
     addAdvisor(factory, bean.getClass(), beanName);

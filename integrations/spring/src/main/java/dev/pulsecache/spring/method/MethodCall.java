@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.sidecar.api.HttpMessage;
@@ -105,6 +106,8 @@ final class MethodCall {
       endpoint.reportFilterCause(filterCause);
     }
     thread.scope.markUncacheable(MissCause.NOT_CACHEABLE_AT_CALLERS);
+    // Only the run of another integration, such as a gRPC method, can still be checked here.
+    CheckedRun.reportUntrackedClient("a @PulseCacheable method");
     boolean isRendered =
         handler != null
             && method.traits.isOnlyRendered().test(handler)

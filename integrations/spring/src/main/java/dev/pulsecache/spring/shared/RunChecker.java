@@ -6,18 +6,19 @@ import dev.pulsecache.determinism.CodePolicy;
 import dev.pulsecache.determinism.RunListener;
 import dev.pulsecache.determinism.Violation;
 import dev.pulsecache.determinism.allowlist.Profile;
-import dev.pulsecache.determinism.allowlist.SharedValues;
 import dev.pulsecache.spring.instrumentation.Plugins;
 import dev.pulsecache.spring.keys.KeyEncoder;
 import dev.pulsecache.spring.keys.ObjectGraph;
+import dev.pulsecache.spring.tracking.CallerClassifier;
 import dev.pulsecache.spring.tracking.MissCause;
 import dev.pulsecache.spring.tracking.TrackingScope;
 import java.lang.reflect.Field;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.util.ClassUtils;
@@ -41,12 +42,6 @@ public final class RunChecker implements RunListener {
                   + " to pulse.trusted-calls.")
               .formatted(CONFIGURATION_DECLARATION),
           null);
-
-  /** The members that expose the thread, or return a bean whose state is then not checked. */
-  private static final Pattern UNCOVERED_CALL =
-      Pattern.compile(
-          "java\\.lang\\.Thread\\.(?!sleep).*|jakarta\\.inject\\.Provider\\.get"
-              + "|org\\.springframework\\..*(\\.getBeans?(OfType|WithAnnotation)?|\\.Object(Factory|Provider)\\.\\w+)");
 
   private final TrackingScope scope;
   private final CodePolicy policy;
@@ -91,11 +86,20 @@ public final class RunChecker implements RunListener {
     }
     try (var _ = CheckedRun.suspend()) {
       for (Object part : KeyEncoder.listParts(value)) {
-        // The run may have bound a bean to a scoped value itself, and that is in no key.
         if (!(part instanceof Enum) && !SharedFields.isOwner(part) && keyObjects.add(part)) {
           run.addGivenObject(part);
+          checkKeyLambda(part.getClass());
         }
       }
+    }
+  }
+
+  /** A key has only the class and the captured values of another library's lambda. */
+  private void checkKeyLambda(Class<?> type) {
+    if (type.isHidden()
+        && !ApplicationCode.contains(type)
+        && !CallerClassifier.isFrameworkClass(type)) {
+      checkUnlistedClass("Its key has a lambda of", ApplicationCode.getSourceClassName(type));
     }
   }
 
@@ -128,25 +132,24 @@ public final class RunChecker implements RunListener {
       return;
     }
     var cause = MissCause.create(MissCause.toTag(violation.kind()), violation.message());
-    if (isCoveredByExpiry(violation)) {
+    if (violation.isCoveredByExpiry() || violation.equals(UNDECLARED_CONFIGURATION)) {
       scope.recordVolatileInput(cause);
+    } else if (violation.kind() == Violation.Kind.UNLISTED_CALL
+        || isLibraryObject(violation.mutableClass())) {
+      scope.recordUnlistedInput(cause);
     } else {
       scope.markUncacheable(cause);
     }
   }
 
-  /**
-   * An expiry accounts for what libraries return. It does not for the application's own state,
-   * whose writes must not leave a stale result, nor for the thread, which may identify a tenant.
-   */
-  private static boolean isCoveredByExpiry(Violation violation) {
-    Class<?> type = violation.mutableClass();
-    return switch (violation.kind()) {
-      case UNLISTED_CALL -> !UNCOVERED_CALL.matcher(violation.member()).matches();
-      case SHARED_STATE ->
-          type != null && !SharedValues.holdsApplicationState(type, ApplicationCode::contains);
-      case UNCHECKED_CODE -> false;
-    };
+  /** A declaration may permit such an object, so the run goes on to find the further causes. */
+  private static boolean isLibraryObject(@Nullable Class<?> type) {
+    return type != null
+        && !type.isArray()
+        && !type.getPackageName().equals("java.util.concurrent.atomic")
+        && !Collection.class.isAssignableFrom(type)
+        && !Map.class.isAssignableFrom(type)
+        && !ApplicationCode.contains(type);
   }
 
   @Override
@@ -253,6 +256,22 @@ public final class RunChecker implements RunListener {
    */
   public void checkDeclaredCode(Class<?> type) {
     checkUnlistedClass("An expression or a constraint used", type.getName());
+  }
+
+  /** Checks a SpEL expression or an OGNL node that is about to be evaluated. */
+  public void checkExpression(Object expression) {
+    Class<?> type = FrameworkCode.findUnlistedEvaluator(expression);
+    if (type != null) {
+      checkDeclaredCode(type);
+    }
+  }
+
+  /** Checks a message converter that is about to render a value. */
+  public void checkConverter(Class<?> converterClass) {
+    Class<?> type = FrameworkCode.findUnlistedConverter(converterClass);
+    if (type != null) {
+      checkPlugin(type);
+    }
   }
 
   /** Records that a method of one of the {@link Plugins} runs. */

@@ -40,7 +40,8 @@ public final class SharedSettings {
   /** Must be called inside {@code Hook.SETTING_READ}. */
   public static void recordRead(
       TrackingScope scope, @Nullable Environment environment, String name) {
-    if (isReadByApplication()) {
+    // A framework resolves the placeholders that the application has written, as in a query.
+    if ((environment != null && name.contains("${")) || isReadByApplication()) {
       scope
           .getChecker()
           .trackContent(

@@ -123,10 +123,10 @@ public final class CallerClassifier {
       };
 
   private static final String STARTER_PREFIX = PulseCache.class.getPackageName() + ".";
-  private static final String INFRASTRUCTURE = "";
+  private static final Class<?> INFRASTRUCTURE = Object.class;
 
   /** The class that first used each thread-local or context key. */
-  private static final Cache<Object, String> ownerNames =
+  private static final Cache<Object, Class<?>> owners =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   /** A direct-mapped cache of thread-locals that are no input. A race only loses an entry. */
@@ -146,8 +146,9 @@ public final class CallerClassifier {
 
   /** Returns null if {@code variable} is no input. */
   static @Nullable Input findInput(ThreadLocal<?> variable) {
-    String ownerName = findOwnerName(variable);
-    if (ownerName.equals(INFRASTRUCTURE)) {
+    Class<?> owner = findOwner(variable);
+    String ownerName = owner.getName();
+    if (owner == INFRASTRUCTURE) {
       if (!(variable instanceof InheritableThreadLocal)) { // ThreadState.isInherited needs those.
         ignoredVariables[getSlotIndex(variable)] = variable;
       }
@@ -161,7 +162,7 @@ public final class CallerClassifier {
   }
 
   static boolean isApplicationKey(Object key) {
-    return !findOwnerName(key).equals(INFRASTRUCTURE);
+    return findOwner(key) != INFRASTRUCTURE;
   }
 
   /** Looks through the JDK, whose string concatenation or collections may make the call. */
@@ -187,6 +188,10 @@ public final class CallerClassifier {
     return !ApplicationCode.contains(type)
         && (isInfrastructure(type.getName())
             || FRAMEWORK_CLASS.matcher(type.getName()).lookingAt());
+  }
+
+  static boolean isFrameworkVariable(ThreadLocal<?> variable) {
+    return isFrameworkClass(findOwner(variable));
   }
 
   /** Returns whether the caller only selects, names or tags an observation. */
@@ -262,22 +267,21 @@ public final class CallerClassifier {
         frames -> frames.anyMatch(frame -> CATALOG_READERS.contains(frame.getClassName())));
   }
 
-  private static String findOwnerName(Object variable) {
-    String ownerName = ownerNames.getIfPresent(variable);
-    if (ownerName == null) {
-      String name =
+  private static Class<?> findOwner(Object variable) {
+    Class<?> owner = owners.getIfPresent(variable);
+    if (owner == null) {
+      Class<?> caller =
           WALKER.walk(
               frames ->
                   listCallers(frames)
                       .dropWhile(ThreadLocal.class::isAssignableFrom)
-                      .map(Class::getName)
-                      .dropWhile(CallerClassifier::isReflection)
+                      .dropWhile(type -> isReflection(type.getName()))
                       .findFirst()
-                      .orElse("an unknown class"));
-      ownerName = isInfrastructure(name) ? INFRASTRUCTURE : name;
-      ownerNames.put(variable, ownerName);
+                      .orElse(CallerClassifier.class));
+      owner = isInfrastructure(caller.getName()) ? INFRASTRUCTURE : caller;
+      owners.put(variable, owner);
     }
-    return ownerName;
+    return owner;
   }
 
   /** Skips the frames of the listener and of the instrumented method. */

@@ -7,6 +7,7 @@ import dev.pulsecache.spring.instrumentation.Hook;
 import dev.pulsecache.spring.instrumentation.Plugins;
 import dev.pulsecache.spring.shared.SharedSettings;
 import dev.pulsecache.spring.web.ServerPorts;
+import java.lang.reflect.Field;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,12 @@ final class HookListeners {
       case TASK_END -> ScopedTask::handleEnd;
       case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
       case LAMBDA_DEFINITION -> (_, type) -> Plugins.recordClass((Class<?>) type);
+      case FIELD_WRITE ->
+          (field, owner) -> {
+            if (field != null) {
+              ApplicationCode.reportReflectiveAssignment((Field) field, owner);
+            }
+          };
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
       case STATUS_CHECK ->
@@ -114,6 +121,12 @@ final class HookListeners {
     if (isRead && state.scope.findContext() != null) {
       checkInitializer(state.scope, variable);
     }
+    if (state.scope.inputs == null
+        && state.scope.findContext() != null
+        && state.recordCheckedUse(variable)
+        && isRead) {
+      checkUnkeyedValue(state.scope, variable);
+    }
     if (state.inputs != null) {
       state.inputs.recordVariable(variable, isRead);
     } else if (state.recordUse(variable) && isRead && state.task != null) {
@@ -121,6 +134,20 @@ final class HookListeners {
       if (inputs != null && state.scope.findContext() != null) {
         inputs.recordTaskVariable(variable);
       }
+    }
+  }
+
+  /**
+   * A caller's key has no thread-local. So a value that the run has not set itself is a shared
+   * object, which an earlier request or unchecked code has left on the thread.
+   */
+  private static void checkUnkeyedValue(TrackingScope scope, ThreadLocal<?> variable) {
+    Object value = ThreadLocals.isUninitialized(variable) ? null : variable.get();
+    if (value != null
+        && !Input.Variable.isBuffer(value)
+        && CallerClassifier.findInput(variable) instanceof Input.Variable input
+        && !CallerClassifier.isFrameworkVariable(variable)) {
+      scope.getChecker().checkPart(value, input.getDescription());
     }
   }
 
@@ -159,9 +186,9 @@ final class HookListeners {
       TrackingScope scope, Hook hook, @Nullable Object receiver, @Nullable Object argument) {
     RecordedInputs inputs = scope.inputs;
     if (inputs != null && receiver instanceof ScopedValue<?> variable) {
-      inputs.deferInput(new Input.Binding(variable)); // The run's own bindings have ended by then.
-      scope.getChecker().addKeyObjects(variable.isBound() ? variable.get() : null);
+      inputs.recordBinding(new Input.Binding(variable));
     }
+
     if (hook == Hook.SETTING_READ && argument instanceof String name) {
       SharedSettings.recordRead(scope, (Environment) receiver, name);
     }
@@ -263,6 +290,12 @@ final class HookListeners {
       }
       case PLUGIN_CALL -> scope.getChecker().checkPlugin(requireNonNull(receiver).getClass());
       case MAPPER_USE -> scope.getChecker().checkMapperContext(requireNonNull(receiver));
+      case FIELD_READ ->
+          ApplicationCode.checkReflectiveRead((Field) requireNonNull(receiver), argument);
+      case BODY_CONVERSION ->
+          scope.getChecker().checkConverter(requireNonNull(receiver).getClass());
+      case EXPRESSION_EVALUATION -> scope.getChecker().checkExpression(requireNonNull(receiver));
+      case CLIENT_REQUEST -> scope.recordClientRequest();
       case BEAN_LOOKUP -> scope.getChecker().checkPart(argument, "the bean factory");
       case BEAN_CREATION -> scope.recordVolatileInput(MissCause.createBeanCreation(argument));
       case DECLARED_CODE ->

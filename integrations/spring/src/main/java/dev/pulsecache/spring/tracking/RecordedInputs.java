@@ -68,6 +68,9 @@ public final class RecordedInputs {
   /** What the initializers of thread-locals returned. Confined to the method's thread. */
   private final Map<Input, String> initializedValues = new HashMap<>();
 
+  /** The values that the key has for scoped values, whichever ones the run binds to them. */
+  private final Map<Input, @Nullable Object> initialBindings = new HashMap<>();
+
   /** Set before a run. It receives the value of each input that the run reads. */
   public Consumer<@Nullable Object> keyObjectListener = _ -> {};
 
@@ -78,7 +81,12 @@ public final class RecordedInputs {
     this.source = source;
     this.encodedArguments = encodedArguments;
     List<Input> inputs = inputList.getInputs();
-    inputs.forEach(input -> encodedValues.put(input, encodeInput(input)));
+    for (Input input : inputs) {
+      encodedValues.put(input, encodeInput(input));
+      if (input instanceof Input.Binding) {
+        initialBindings.put(input, input.readValue(source));
+      }
+    }
     initialKey = computeKey(inputs);
   }
 
@@ -122,6 +130,14 @@ public final class RecordedInputs {
   /** Records an input whose value can be read only on the method's thread, before a run. */
   public synchronized void deferInput(Input input) {
     readInputs.add(input);
+  }
+
+  /** Records a read of a scoped value, which the run may have bound to a shared object itself. */
+  synchronized void recordBinding(Input.Binding input) {
+    readInputs.add(input);
+    // A run with a new binding is not saved. It only has to pass the checks, to extend the key.
+    keyObjectListener.accept(
+        initialBindings.containsKey(input) ? initialBindings.get(input) : input.readValue(source));
   }
 
   /** Records that the run is about to read or overwrite {@code input}. */

@@ -70,6 +70,9 @@ public final class ThreadState {
   private final Set<ThreadLocal<?>> usedThreadLocals =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The thread-locals whose values a forwarded request's run has set or checked. */
+  private @Nullable Set<ThreadLocal<?>> checkedThreadLocals;
+
   private ThreadState(boolean isRequest, @Nullable ScopedTask task) {
     this.isRequest = isRequest;
     this.task = task;
@@ -238,6 +241,14 @@ public final class ThreadState {
   @CanIgnoreReturnValue
   boolean recordUse(ThreadLocal<?> variable) {
     return usedThreadLocals.add(variable);
+  }
+
+  /** Like {@link #recordUse}, but counts only the uses by a forwarded request's run. */
+  boolean recordCheckedUse(ThreadLocal<?> variable) {
+    if (checkedThreadLocals == null) {
+      checkedThreadLocals = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    return checkedThreadLocals.add(variable);
   }
 
   /**

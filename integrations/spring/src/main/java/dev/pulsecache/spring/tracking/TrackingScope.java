@@ -275,6 +275,11 @@ public final class TrackingScope {
     getVolatileReads().addCause(inputCause);
   }
 
+  /** Prevents the save whatever the expiry, but lets the checks find the run's further causes. */
+  public void recordUnlistedInput(MissCause inputCause) {
+    (isInMethod ? volatileReads : filterReads).addUnlistedCause(inputCause);
+  }
+
   private VolatileReads getVolatileReads() {
     ThreadState thread = ThreadState.find();
     VolatileReads nested = thread == null ? null : thread.nestedReads;

@@ -6,7 +6,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One method's untracked inputs for which an expiry can account, and its own expiry. Thread-safe.
+ * One method's untracked inputs that an expiry or a declaration can permit, and its own expiry.
+ * Thread-safe.
  */
 public final class VolatileReads {
   /** One message lists several causes, so that a user can declare them before one restart. */
@@ -15,6 +16,9 @@ public final class VolatileReads {
   final TrackingScope scope;
   volatile boolean hasDeclaredExpiry;
   private final Set<MissCause> causes = new LinkedHashSet<>();
+
+  /** Those of the causes that no expiry accounts for. */
+  private final Set<MissCause> unlistedCauses = new LinkedHashSet<>();
 
   public VolatileReads(TrackingScope scope) {
     this.scope = scope;
@@ -26,13 +30,21 @@ public final class VolatileReads {
     }
   }
 
-  /** Returns null if there was no such input, or if an expiry accounts for it. */
+  synchronized void addUnlistedCause(MissCause cause) {
+    addCause(cause);
+    if (unlistedCauses.size() < MAX_CAUSE_COUNT) {
+      unlistedCauses.add(cause);
+    }
+  }
+
+  /** Returns null if there was no such input, or if an expiry accounts for all of them. */
   public synchronized @Nullable MissCause findCause() {
-    if (hasDeclaredExpiry || causes.isEmpty()) {
+    Set<MissCause> remaining = hasDeclaredExpiry ? unlistedCauses : causes;
+    if (remaining.isEmpty()) {
       return null;
     }
     return MissCause.create(
-        causes.iterator().next().tag(),
-        causes.stream().map(MissCause::description).collect(Collectors.joining(" Also, ")));
+        remaining.iterator().next().tag(),
+        remaining.stream().map(MissCause::description).collect(Collectors.joining(" Also, ")));
   }
 }
