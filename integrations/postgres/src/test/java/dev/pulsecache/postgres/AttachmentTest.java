@@ -63,7 +63,11 @@ final class AttachmentTest extends TrackerTestBase {
   void refusesSecondClusterUntilTheDatabaseIsMoved(@TempDir Path directory) throws Exception {
     try (var other =
         new StoreCluster(
-            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
+            directory,
+            1,
+            Map.of("app", 1),
+            Map.of("lease", DEFAULT_LEASE),
+            TrackerTestBase::registerHandlers)) {
       ServiceNode otherNode = other.getInstance(READER);
       cacheQuery(createPriceQuery(1));
       assertThatThrownBy(
@@ -155,7 +159,20 @@ final class AttachmentTest extends TrackerTestBase {
 
   /** A leader without a majority answers reads too, but only until its lease ends. */
   @Test
-  void readsSkipTheStoreWhileOnlyItsWritesTimeOut() throws Exception {
+  void readsSkipTheStoreWhileOnlyItsWritesTimeOut(@TempDir Path directory) throws Exception {
+    // The default lease of an isolated holder ends before the write's timeout.
+    try (var longLeaseCluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of("lease", Map.of("duration", "4s")),
+            TrackerTestBase::registerHandlers)) {
+      assertReadsSkipStoreAfterWriteTimeout(longLeaseCluster);
+    }
+  }
+
+  private static void assertReadsSkipStoreAfterWriteTimeout(StoreCluster cluster) throws Exception {
     var store = new StoreAccess(StoreClient.fromNode(cluster.getInstance(READER)));
     var guard = new GenerationGuard(store);
     long sourceId = 7;

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.postgres.barrier.BlockResolver;
 import dev.pulsecache.postgres.barrier.Changes;
+import dev.pulsecache.postgres.generation.Generation;
 import dev.pulsecache.postgres.store.WriteIntent;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 
 /** Blocks whose writers do not delete them. */
@@ -74,6 +77,68 @@ final class BlockResolverTest extends TrackerTestBase {
 
     assertThat(readPrice(1)).isEqualTo("5");
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  @Test
+  void laterPreparedTransactionsKeepNoBlockOfEarlierStart() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    prepareTransaction(UPDATE);
+    try (Connection other = server.openConnection()) {
+      executeSql(other, "BEGIN; PREPARE TRANSACTION 'other-0'");
+    }
+    server.crashAndRestart();
+    connection = server.openConnection();
+    var count = new AtomicInteger();
+
+    try (AutoCloseable _ = () -> executeSql(connection, "COMMIT PREPARED 'other-" + count + "'")) {
+      waitUntil(
+          () -> {
+            executeSql(
+                connection, "BEGIN; PREPARE TRANSACTION 'other-" + count.incrementAndGet() + "'");
+            executeSql(connection, "COMMIT PREPARED 'other-" + (count.get() - 1) + "'");
+            return listBlocks().isEmpty();
+          });
+    }
+  }
+
+  /** The promoted server has the transaction's PREPARE, but not its first commit. */
+  @Test
+  void readIsFreshAfterPreparedTransactionCommitsAgainOnPromotedStandby() throws Exception {
+    var pool = StoreCopyTest.createDatabase(connection, "failover");
+    try (var postgres = new PostgresTracker(pool);
+        Connection session = pool.getConnection()) {
+      cluster.callUntilCached(READER, SCRIPT, addQueryScript(postgres, "TABLE prices"));
+      executeSql(session, "BEGIN; " + UPDATE);
+      CommitBarrier barrier =
+          postgres.prepareCommit(cluster.getInstance(READER), session).orElseThrow();
+      executeSql(session, "PREPARE TRANSACTION 'update'");
+      try (PostgresServer standby = server.startStandby()) {
+        standby.promote();
+        executeSql(session, "COMMIT PREPARED 'update'");
+        barrier.release();
+        cluster.callUntilCached(READER, SCRIPT, addQueryScript(postgres, "TABLE prices"));
+
+        pool.setUrl(standby.getUrl().replace("/postgres?", "/failover?"));
+
+        assertFreshAfterCommit(postgres, pool);
+      }
+    }
+  }
+
+  private static void assertFreshAfterCommit(PostgresTracker postgres, DataSource promoted)
+      throws SQLException {
+    int script = addQueryScript(postgres, createPriceQuery(1).sql());
+    try (Connection session = promoted.getConnection()) {
+      long number = Generation.fetch(session).number();
+      waitUntil(
+          () ->
+              cluster.call(READER, SCRIPT, script).equals("100")
+                  && Generation.fetch(session).number() > number + 4);
+      assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+      executeSql(session, "COMMIT PREPARED 'update'");
+    }
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("5");
+    assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("5");
   }
 
   @Test

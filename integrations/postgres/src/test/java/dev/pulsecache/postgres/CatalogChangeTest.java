@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.postgres.generation.Generation;
 import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.postgres.jdbc.UncacheableException;
 import dev.pulsecache.postgres.session.InternalQueries;
@@ -14,8 +15,10 @@ import dev.pulsecache.postgres.session.Session;
 import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.store.StoreCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
@@ -322,6 +325,52 @@ final class CatalogChangeTest extends TrackerTestBase {
       assertThat(failure != null).isEqualTo(sql.endsWith("1 / 0"));
       assertThat(writer.getAutoCommit()).isEqualTo(isAutoCommit);
     }
+  }
+
+  /** The lock delays a poll of the writer after it has taken its snapshot. */
+  @Test
+  void delayedPollDoesNotReplaceRecordOfLaterChange() throws SQLException {
+    var database = StoreCopyTest.createDatabase(connection, "delayed_poll");
+    try (Connection locker = database.getConnection();
+        Connection admin = database.getConnection();
+        var poller = new PostgresTracker(database)) {
+      cluster.callUntilCached(READER, SCRIPT, addQueryScript(poller, COUNT_SQL));
+      var key =
+          SourceRecord.TABLE.getKey(
+              Connections.queryLong(admin, "SELECT source_id FROM pulse.installation"));
+      executeSql(locker, "BEGIN; LOCK pulse.tracked_tables");
+      StoreCluster.waitUntil(
+          () ->
+              Connections.queryBoolean(
+                  admin,
+                  "EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted AND query LIKE '%get_session%')"));
+      executeSql(admin, REVOKE);
+      long serverId = Connections.queryLong(admin, "SELECT pulse.get_server_id()");
+      // As after a script of that instance. No further poll begins until the lock is released.
+      poller.passBarrier(cluster.getInstance(READER), formatChanges(admin, serverId)).release();
+      long number = Generation.fetch(admin).number();
+      executeSql(locker, "ROLLBACK");
+
+      Set<Long> recordedIds = new HashSet<>();
+      StoreCluster.waitUntil(
+          () -> {
+            recordedIds.add(
+                cluster
+                    .evaluate(WRITER, context -> context.getStore().get(key))
+                    .orElseThrow()
+                    .serverId());
+            return Generation.fetch(admin).number() > number + 1;
+          });
+      assertThat(recordedIds).containsExactly(serverId);
+    }
+  }
+
+  /** Returns a result of {@code pulse.get_changes()}, which itself would wait for the lock. */
+  private static String formatChanges(Connection session, long serverId) throws SQLException {
+    return executeSql(
+        session,
+        "SELECT concat_ws(' ', 'v2', cluster_id, '%d', 0, source_id, pulse.get_start_id(), pg_current_xact_id(), 1) FROM pulse.installation"
+            .formatted(serverId));
   }
 
   @ParameterizedTest

@@ -63,6 +63,24 @@ final class ParameterTest extends TrackerTestBase {
     assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
   }
 
+  /** Go writes the bytes 1, 2, 3 as this text in JSON, which is another valid value in SQL. */
+  @Test
+  void externalQueryDoesNotAssumeEncodingOfBytes() {
+    commitSql("CREATE TABLE tokens (hash bytea PRIMARY KEY); SELECT pulse.track_table('tokens')");
+    int script = addDeclaration("SELECT FROM tokens WHERE hash = $1", "AQID");
+    cluster.callUntilCached(READER, SCRIPT, script);
+
+    commitSql("INSERT INTO tokens VALUES (decode('AQID', 'base64'))");
+
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+  }
+
+  @Test
+  void doesNotCacheTimeThatTakesTheCurrentOffset() {
+    assertUncacheable(
+        new Query("SELECT timetz '12:00' IS NULL"), "f", UnsavedReason.UNTRACKED_FUNCTION);
+  }
+
   @Test
   void doesNotTrustImmutableFunctionOutsideKnownExtensions() {
     commitSql("CREATE FUNCTION draw() RETURNS float8 LANGUAGE internal IMMUTABLE AS 'drandom'");

@@ -7,12 +7,14 @@ import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.metrics.IMetricsTracker;
 import dev.pulsecache.store.StoreCluster;
 import java.util.concurrent.atomic.AtomicLong;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** The tracker of one instance, with a pool of one connection whose uses it counts. */
 final class PooledInstance implements AutoCloseable {
   final HikariDataSource pool = new HikariDataSource();
   final PostgresTracker tracker = new PostgresTracker(pool);
   final AtomicLong borrowCount = new AtomicLong();
+  final PGSimpleDataSource server;
   final String id;
 
   private final StoreCluster cluster;
@@ -22,7 +24,8 @@ final class PooledInstance implements AutoCloseable {
   PooledInstance(StoreCluster cluster, String id, String url) {
     this.cluster = cluster;
     this.id = id;
-    pool.setJdbcUrl(url);
+    this.server = TrackerTestBase.createDataSource(url);
+    pool.setDataSource(server);
     pool.setUsername("postgres");
     pool.setMaximumPoolSize(1);
     pool.setMetricsTrackerFactory(

@@ -10,6 +10,7 @@ import dev.pulsecache.postgres.generation.Generation;
 import dev.pulsecache.postgres.store.StoreAccess;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +163,37 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
   void dependsOnBothColumnsOfAUniqueIndex() throws SQLException {
     assertDependsOnShopAndItem(
         "CREATE UNIQUE INDEX ON stock (shop, item)", "stock WHERE shop = 1 AND item = 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The database cannot tell a role that reads a tracked table from a read-only service",
+      withExceptions = AssertionError.class)
+  void commitsAfterReadOnlyRoleAdvancesGeneration() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    commitSql("CREATE ROLE analyst; GRANT SELECT ON prices TO analyst");
+
+    executeSql(
+        connection,
+        """
+        BEGIN; SET LOCAL SESSION AUTHORIZATION analyst; SELECT pulse.advance_generation(0, 0);
+        SELECT pulse.advance_generation(pulse.get_generation(), pulse.get_generation() + 1); COMMIT
+        """);
+
+    assertThatCode(() -> commitSql("DELETE FROM prices")).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The server logs the tree of each query of a role that may not set log_min_messages",
+      withExceptions = AssertionError.class)
+  void serverLogsNoQueryTree() throws IOException {
+    commitSql(
+        "CREATE ROLE shopper; GRANT USAGE ON SCHEMA public TO shopper; GRANT SELECT ON prices TO shopper");
+
+    cacheQuery(createPriceQuery(1).withSetup("SET ROLE shopper"));
+
+    assertThat(server.readLog().contains("rewritten parse tree")).isFalse();
   }
 
   /** Each changed row has either the shop or the item of the row that {@code source} selects. */

@@ -85,6 +85,10 @@ public final class PostgresServer implements AutoCloseable {
     crashAndRestart();
   }
 
+  String readLog() throws IOException {
+    return Files.readString(process.getDataDirectory().resolveSibling("server.log"));
+  }
+
   void startProcess() throws IOException {
     process.startProcess();
   }

@@ -308,20 +308,24 @@ final class SchemaMigrationTest extends TrackerTestBase {
         .hasMessageContaining("could not serialize");
   }
 
-  @Test
-  void trackingOfFirstTableWaitsForOpenDdl() throws Exception {
-    commitSql("SELECT pulse.untrack_table('prices'); CREATE TYPE mood AS ENUM ('sad')");
-    try (var executor = Executors.newSingleThreadExecutor()) {
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT pulse.untrack_table('prices')", "DROP SCHEMA pulse CASCADE"})
+  void trackingOfFirstTableWaitsForOpenDdl(String setupSql) throws Exception {
+    commitSql("CREATE TYPE mood AS ENUM ('sad');" + setupSql);
+    try (Connection installer = server.openConnection();
+        Connection observer = server.openConnection();
+        var executor = Executors.newSingleThreadExecutor()) {
+      String waitSql =
+          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event IN ('transactionid', 'PgSleep') AND pid = %s)"
+              .formatted(executeSql(installer, "SELECT pg_backend_pid()"));
       executeSql(connection, "BEGIN; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'");
-      var tracking = executor.submit(() -> commitSql("SELECT pulse.track_table('prices')"));
+      var tracking = executor.submit(() -> PostgresSchema.trackSchema(installer, "public"));
       StoreCluster.waitUntil(
-          () ->
-              tracking.isDone()
-                  || Connections.queryBoolean(
-                      connection, "EXISTS (SELECT FROM pg_locks WHERE NOT granted)"));
+          () -> tracking.isDone() || Connections.queryBoolean(observer, waitSql));
       boolean hasWaited = !tracking.isDone();
       executeSql(connection, "COMMIT");
-      tracking.get();
+
+      assertThat(tracking.get()).containsExactly("prices");
       assertThat(hasWaited).isTrue();
     }
   }

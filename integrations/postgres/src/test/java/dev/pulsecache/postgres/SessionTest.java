@@ -276,6 +276,31 @@ final class SessionTest extends TrackerTestBase {
     }
   }
 
+  /** PostgreSQL checks these only when a session begins. */
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER ROLE app NOLOGIN, ALTER ROLE app LOGIN",
+    "REVOKE CONNECT ON DATABASE postgres FROM PUBLIC, GRANT CONNECT ON DATABASE postgres TO PUBLIC"
+  })
+  void hitsOfRoleThatCannotConnectEndWithItsSessions(String revokeSql, String grantSql)
+      throws Exception {
+    int script = addPoolScript(INTERVAL_SQL);
+    cluster.callUntilCached(READER, SCRIPT, script);
+    try (AutoCloseable _ = () -> executeSql(connection, grantSql)) {
+      executeSql(connection, revokeSql);
+      try (Connection session = pool.getConnection()) {
+        assertThat(executeSql(session, INTERVAL_SQL)).isEqualTo("100 days");
+      }
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("100 days");
+
+      executeSql(
+          connection,
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'");
+
+      assertDropped(script);
+    }
+  }
+
   @Test
   void readsSecondDatabaseUncachedAndCommitsThere() throws SQLException {
     int script = addPoolScript(INTERVAL_SQL);

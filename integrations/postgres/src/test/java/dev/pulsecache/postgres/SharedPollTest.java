@@ -110,6 +110,24 @@ final class SharedPollTest extends TrackerTestBase {
     waitUntil(() -> !follower.hasResult());
   }
 
+  /** As when each instance has a pooler behind one URL, and only one of them has switched. */
+  @Test
+  void followerNoticesThatItsPoolReachesAnotherServer() throws Exception {
+    try (PostgresServer standby = server.startStandby()) {
+      standby.promote();
+      poller.tracker.runTransaction(
+          cluster.getInstance(poller.id),
+          session -> executeSql(session, "UPDATE prices SET cents = 5"));
+      assertThat(follower.cacheResult()).isEqualTo("5");
+
+      follower.server.setUrl(
+          standby.getUrl().replace("/postgres?", "/" + admin.getCatalog() + "?"));
+      follower.pool.getHikariPoolMXBean().softEvictConnections();
+
+      waitUntil(() -> !follower.hasResult());
+    }
+  }
+
   @Test
   void pollerResolvesBlockOfFollower() throws SQLException {
     admin.setAutoCommit(false);

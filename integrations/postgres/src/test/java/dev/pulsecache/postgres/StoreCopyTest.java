@@ -49,7 +49,11 @@ final class StoreCopyTest extends TrackerTestBase {
   void startCopy(@TempDir Path directory) throws SQLException {
     copy =
         new StoreCluster(
-            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers);
+            directory,
+            1,
+            Map.of("app", 1),
+            Map.of("lease", DEFAULT_LEASE),
+            TrackerTestBase::registerHandlers);
     sourceId = Connections.queryLong(connection, "SELECT source_id FROM pulse.installation");
   }
 

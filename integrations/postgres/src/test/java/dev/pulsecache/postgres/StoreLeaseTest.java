@@ -31,7 +31,11 @@ final class StoreLeaseTest extends TrackerTestBase {
 
   private static StoreCluster startCluster(Path directory) {
     return new StoreCluster(
-        directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers);
+        directory,
+        1,
+        Map.of("app", 1),
+        Map.of("lease", DEFAULT_LEASE),
+        TrackerTestBase::registerHandlers);
   }
 
   @Test

@@ -48,6 +48,10 @@ abstract class TrackerTestBase {
   static final String TRUST_ROLE_CHANGES = "SET pulse.trust_role_changes = on;";
   static final String TRUST_POLICY_ROLE_CHANGES =
       TRUST_ROLE_CHANGES + "SET pulse.trust_policy_role_changes = on;";
+
+  /** Without it, a {@link StoreCluster} has a longer lease than the product. */
+  static final Map<String, ?> DEFAULT_LEASE = Map.of();
+
   static final String PARTITION_PRICES =
       """
       ALTER TABLE prices RENAME TO old_prices;
@@ -104,7 +108,7 @@ abstract class TrackerTestBase {
             directory,
             1,
             Map.of("app", 2),
-            Map.of("audit_sample_rate", 0),
+            Map.of("audit_sample_rate", 0, "lease", DEFAULT_LEASE),
             TrackerTestBase::registerHandlers);
   }
 

@@ -117,7 +117,7 @@ final class Catalog {
           FROM used JOIN pg_catalog.pg_type ON oid = id)
       SELECT type.oid, format_type(type.oid, -1), element.typcategory NOT IN ('B', 'E', 'I', 'N', 'S', 'T', 'U', 'V', 'X'),
         element.typcategory <> 'D' AND element.typcategory <> 'T'
-          AND element.typname NOT IN ('float4', 'float8', 'money'),
+          AND element.typname NOT IN ('float4', 'float8', 'money') AND element.typoutput <> 'byteaout'::regproc,
         element.typnamespace = 'pg_catalog'::regnamespace AND element.typname ~ '^(reg(?!config)|aclitem|refcursor)',
         (SELECT relkind NOT IN ('c', 'v') AND pulse.find_tracked_ancestor(oid) IS NULL
          FROM pg_catalog.pg_class WHERE oid = type.typrelid),

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ public final class QueryAnalyzer {
    * has sent them. So they must fit in the sockets' buffers.
    */
   private static final int MAX_PARAMETER_BYTES = 64 << 10;
+
+  /** {@code timetz} and its array. */
+  private static final Set<Long> ZONED_TIME_TYPES = Set.of(1266L, 1270L);
 
   /** Errors that the same template would cause again, such as that for a nested {@code INSERT}. */
   private static final Set<String> TEMPLATE_ERROR_STATES =
@@ -133,6 +137,13 @@ public final class QueryAnalyzer {
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_FUNCTION,
           "the query casts text, which may be 'now', to a date or time");
+    }
+    if (Stream.concat(
+            inputs.constantTypeIds.stream(), inputs.typeIdsByParameterIndex.values().stream())
+        .anyMatch(ZONED_TIME_TYPES::contains)) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_FUNCTION,
+          "the query has a value of type timetz, which may take the offset of the current date");
     }
     boolean hasTimeConstant = inputs.constantTypeIds.stream().anyMatch(canBeRelativeTime);
     var narrower = new RowNarrower(catalog, inputs, key.isExternal);

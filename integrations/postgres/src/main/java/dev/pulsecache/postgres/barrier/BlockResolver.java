@@ -10,7 +10,10 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 
 /**
@@ -28,9 +31,11 @@ public final class BlockResolver {
   private static final String VERSION_1_ENDED_SQL =
       "(pg_control_system()).system_identifier = ? AND pg_visible_in_snapshot(?::text::xid8, pg_current_snapshot())";
 
-  /** A prepared transaction outlasts a restart, and a promoted standby inherits it. */
-  private static final String NO_PREPARED_TRANSACTION_SQL =
-      "NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_xacts WHERE database = current_database())";
+  /** Returns their ids between spaces, or no row unless the store's record names this server. */
+  private static final String PREPARED_IDS_SQL =
+      "SELECT array_to_string(ARRAY(SELECT transaction FROM pg_catalog.pg_prepared_xacts WHERE database = current_database()), ' ') WHERE "
+          + OTHER_SERVER_SQL
+          + " AND pulse.get_server_id() = ?";
 
   /** A block that a scan listed. */
   private static final class Observation {
@@ -38,6 +43,12 @@ public final class BlockResolver {
 
     /** For a shared block: an id above those of all its transactions, or 0 if none was drawn. */
     long transactionIdBound;
+
+    /** For a block of another server: the server that has {@link #preparedIds}, or 0. */
+    long serverId;
+
+    /** The prepared transactions that may be those of the block. */
+    Set<String> preparedIds = Set.of();
 
     Observation(long firstSeenNs) {
       this.firstSeenNs = firstSeenNs;
@@ -75,7 +86,7 @@ public final class BlockResolver {
       if (haveTransactionsEnded(entry.getKey(), entry.getValue())) {
         deleteBlock(entry.getKey());
       } else if (isFromOtherServer(entry.getKey())) {
-        deleteUnresolvedBlock(entry.getKey());
+        deleteUnresolvedBlock(entry.getKey(), entry.getValue());
       }
     }
   }
@@ -90,16 +101,40 @@ public final class BlockResolver {
    * applies while no result of it is cached, and {@code SourceRegistry} blocks it again if it
    * returns.
    */
-  private void deleteUnresolvedBlock(WriteIntent block) throws SQLException {
+  private void deleteUnresolvedBlock(WriteIntent block, Observation observation)
+      throws SQLException {
     StoreWriter writer = store.createBackgroundStore();
     SourceRecord record = writer.get(SourceRecord.TABLE.getKey(block.sourceId())).orElse(null);
-    if (record != null
-        && queryBoolean(
-            OTHER_SERVER_SQL + " AND pulse.get_server_id() = ? AND " + NO_PREPARED_TRANSACTION_SQL,
-            block.systemId(),
-            record.serverId())) {
+    if (record != null && havePreparedTransactionsEnded(block, observation, record.serverId())) {
       var _ = writer.commitAsync(block.createUnresolvedDeletion(record));
     }
+  }
+
+  /**
+   * A prepared transaction outlasts a restart, and a promoted standby inherits it. One that is
+   * prepared after the first call cannot be that of the block.
+   */
+  private boolean havePreparedTransactionsEnded(
+      WriteIntent block, Observation observation, long serverId) throws SQLException {
+    List<String> rows =
+        Connections.useConnectionWithTimeout(
+            dataSource,
+            Connections.QUERY_TIMEOUT,
+            connection ->
+                Connections.queryColumn(connection, PREPARED_IDS_SQL, block.systemId(), serverId));
+    if (rows.isEmpty()) {
+      return false;
+    }
+    observation.preparedIds =
+        Stream.of(rows.getFirst().split(" ", -1))
+            .filter(
+                id ->
+                    !id.isEmpty()
+                        && (observation.serverId != serverId
+                            || observation.preparedIds.contains(id)))
+            .collect(Collectors.toSet());
+    observation.serverId = serverId;
+    return observation.preparedIds.isEmpty();
   }
 
   private boolean haveTransactionsEnded(WriteIntent block, Observation observation)

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -213,9 +212,7 @@ public final class GenerationRenewer {
       return List.of();
     }
     Set<Long> blockedIds =
-        store.createStore(getDeadlineNs()).scan(WriteIntent.INDEX.getKey(sourceId)).stream()
-            .map(row -> row.value().transactionId() & 0xFFFF_FFFFL)
-            .collect(Collectors.toSet());
+        WriteIntent.listTransactionIds(store.createStore(getDeadlineNs()), sourceId);
     return ids.stream().map(Long::valueOf).filter(id -> !blockedIds.contains(id)).toList();
   }
 

@@ -83,6 +83,7 @@ public final class DatabaseMonitor implements AutoCloseable {
   private final StoreLease storeLease;
   private final ServerWatcher watcher;
   private final SharedPoll sharedPoll;
+  private final PreparedTransactions preparedTransactions;
   private final ScheduledThreadPoolExecutor executor;
 
   /**
@@ -140,6 +141,7 @@ public final class DatabaseMonitor implements AutoCloseable {
     this.watcher = new ServerWatcher(dataSource, () -> watchedStartId, store::getMonotonicNs);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
     this.sharedPoll = new SharedPoll(store);
+    this.preparedTransactions = new PreparedTransactions(store);
     scheduleTask(this::pollUnlessFollowing, POLL_INTERVAL_MS);
     scheduleTask(this::followPoller, POLL_INTERVAL_MS);
     scheduleTask(this::resolveBlocks, RESOLVER_INTERVAL_MS);
@@ -217,7 +219,7 @@ public final class DatabaseMonitor implements AutoCloseable {
       long sessionSourceId = session.database().sourceId();
       sourceId.compareAndSet(0, sessionSourceId);
       if (sessionSourceId == sourceId.get()) {
-        if (confirmAttachment(session, startNs)) {
+        if (confirmAttachment(queries, session, startNs)) {
           Session.checkSettingsArePinned(queries);
           sessions.initializePolledSettings(session);
           sessions.setSession(queries.physicalConnection, session);
@@ -232,7 +234,7 @@ public final class DatabaseMonitor implements AutoCloseable {
       if (hasPolled || !awaitPoll()) {
         throw new UncacheableException(
             UnsavedReason.DATABASE_DETACHED,
-            "the database is not yet attached to this cluster, the store has no lease in it, or an earlier commit is still in progress");
+            "the database is not yet attached to this cluster, the store has no lease in it, or an earlier commit or prepared transaction is still in progress");
       }
     }
   }
@@ -252,9 +254,10 @@ public final class DatabaseMonitor implements AutoCloseable {
     connection.setAutoCommit(true);
     try (SqlCloseable _ = () -> connection.setAutoCommit(wasAutoCommit)) {
       long startNs = store.getMonotonicNs();
-      Session session = Session.fetch(new InternalQueries(connection, 0));
+      var queries = new InternalQueries(connection, 0);
+      Session session = Session.fetch(queries);
       if (!session.isStandby() && session.database().sourceId() == sourceId.get()) {
-        confirmAttachment(session, startNs);
+        confirmAttachment(queries, session, startNs);
         invalidateEarlierDefaults();
       }
     } catch (SQLException | UncacheableException | ServiceException e) {
@@ -277,7 +280,8 @@ public final class DatabaseMonitor implements AutoCloseable {
    * generation advanced.
    */
   @CanIgnoreReturnValue
-  private boolean confirmAttachment(Session session, long startNs) throws UncacheableException {
+  private boolean confirmAttachment(InternalQueries queries, Session session, long startNs)
+      throws SQLException, UncacheableException {
     Session.Database database = session.database();
     sharedPoll.observeSession(session);
     if (database.isDetached()) {
@@ -292,7 +296,7 @@ public final class DatabaseMonitor implements AutoCloseable {
     if (serverId.getAndSet(database.serverId()) != database.serverId()) {
       revokeConfirmation();
     }
-    long clusterId = registerServer(database);
+    long clusterId = registerIfCurrent(queries, database);
     if (database.clusterId() != 0 && database.clusterId() != clusterId) {
       throw reportDetached(SourceRecord.describeOtherCluster());
     }
@@ -303,7 +307,12 @@ public final class DatabaseMonitor implements AutoCloseable {
       throw reportDetached(GenerationGuard.COPY_MESSAGE);
     }
     attachmentProblem = null;
-    if (!generationRenewer.hasExcludedCopies(database.sourceId()) || !storeLease.isHeld()) {
+    if (preparedTransactions.observeSession(session)) {
+      revokeResults();
+    }
+    if (!generationRenewer.hasExcludedCopies(database.sourceId())
+        || !storeLease.isHeld()
+        || !preparedTransactions.areBlocked(database.sourceId())) {
       revokeConfirmation();
       return false;
     }
@@ -319,8 +328,29 @@ public final class DatabaseMonitor implements AutoCloseable {
     return database.clusterId() == 0 || database.leaseMs() < getLeaseMs();
   }
 
-  private long registerServer(Session.Database database) {
-    return registerServer(database, store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+  /**
+   * Returns this cluster's id. A session that was fetched just before a change of the catalog must
+   * not replace the record of that change, under which outdated plans are refused.
+   */
+  private long registerIfCurrent(InternalQueries queries, Session.Database database)
+      throws SQLException, UncacheableException {
+    long deadlineNs = store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS;
+    while (true) {
+      SourceRecord record =
+          registry.findRecord(
+              database.sourceId(), database.serverId(), database.clusterId(), deadlineNs);
+      if (record != null
+          && (record.serverId() == database.serverId()
+              || record.serverId() == Session.fetchServerId(queries))) {
+        return record.clusterId();
+      }
+      SourceRecord replacement =
+          registry.tryReplaceRecord(
+              database.sourceId(), record, database.serverId(), database.startId(), deadlineNs);
+      if (replacement != null) {
+        return replacement.clusterId();
+      }
+    }
   }
 
   /** Invalidates every result of another server or catalog, and returns this cluster's id. */
@@ -452,7 +482,8 @@ public final class DatabaseMonitor implements AutoCloseable {
             : Connections.queryLong(
                 connection, LOCK_WAITERS_SQL, StalledCommits.STALL_THRESHOLD_NS);
     try {
-      Session session = Session.fetch(new InternalQueries(connection, 0));
+      var queries = new InternalQueries(connection, 0);
+      Session session = Session.fetch(queries);
       if (session.isStandby()) {
         return false;
       }
@@ -469,14 +500,16 @@ public final class DatabaseMonitor implements AutoCloseable {
       if (session.database().isDetached()) {
         sharedPoll.observeSession(session);
         var _ = reportDetached(DETACHED_MESSAGE);
-      } else if (!confirmAttachment(session, startNs)) {
+      } else if (!confirmAttachment(queries, session, startNs)) {
         if (needsBinding(session.database())) {
-          bindCluster(connection, session.database());
+          bindCluster(connection, queries, session.database());
         }
         return false;
       }
       // Any other class of pool may switch to another server or tenant in this instance alone.
-      if (hasOtherSettings || !DataSources.isUniform(dataSource)) {
+      if (hasOtherSettings
+          || !DataSources.isUniform(dataSource)
+          || !preparedTransactions.getOpenIds().isEmpty()) {
         return false;
       }
       sharedPoll.recordPoll(connection.getMetaData().getURL(), session, startNs);
@@ -487,13 +520,15 @@ public final class DatabaseMonitor implements AutoCloseable {
     }
   }
 
-  private void bindCluster(Connection connection, Session.Database database) {
+  private void bindCluster(
+      Connection connection, InternalQueries queries, Session.Database database)
+      throws UncacheableException {
     try {
       // The sessions of a reader may be read-only by default.
       Connections.executeSql(
           connection,
           "SET TRANSACTION READ WRITE; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
-              .formatted(registerServer(database), getLeaseMs(), database.sourceId()));
+              .formatted(registerIfCurrent(queries, database), getLeaseMs(), database.sourceId()));
     } catch (SQLException e) {
       logger.warn("Cannot attach the database to this cluster: {}", e.toString());
     }

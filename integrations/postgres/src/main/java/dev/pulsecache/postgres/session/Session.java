@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the values of the settings on which a result can depend
  * @param changedSettings the names of the settings that differ from their defaults
  * @param defaults "NAME=VALUE" for each setting
+ * @param preparedTransactionIds the 32-bit ids of the prepared transactions with tracked changes
  * @param missingRoleDeclaration how to declare that every change of roles passes the barrier, or
  *     null if that is declared
  * @param trustsPolicyRoles whether that is declared for the roles of row security too
@@ -36,6 +37,7 @@ public record Session(
     List<String> changedSettings,
     List<String> defaults,
     boolean isStandby,
+    List<Long> preparedTransactionIds,
     @Nullable String missingRoleDeclaration,
     boolean trustsPolicyRoles,
     @Nullable String problem) {
@@ -44,6 +46,14 @@ public record Session(
 
   static final String MEMBERSHIP_HASH_SQL =
       "(SELECT coalesce(pg_catalog.sum((pg_catalog.hashoidextended(roleid, member::bigint) >> 32)::int), 0) FROM pg_catalog.pg_auth_members)";
+
+  /** It reads {@code pg_locks} only if the database has a prepared transaction. */
+  private static final String PREPARED_IDS_SQL =
+      """
+      ARRAY(SELECT transaction::text::bigint FROM pg_catalog.pg_prepared_xacts WHERE CASE WHEN database = current_database()
+        THEN transaction IN (SELECT pulse.list_committing_transactions()) END)
+      """;
+
   public static final String INSTALLATION_HINT =
       "the schema pulse is missing or outdated; run \"pulse postgres install\"";
 
@@ -79,7 +89,9 @@ public record Session(
     queries.execute(
         "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
             + MEMBERSHIP_HASH_SQL
-            + " AS membership_hash, pulse.get_version(), "
+            + " AS membership_hash, "
+            + PREPARED_IDS_SQL
+            + " AS prepared_ids, pulse.get_version(), "
             + "lower(current_setting('pulse.trust_policy_role_changes', true)) IN ('on', 'true', 'yes', '1') AS trusts_policy_roles, "
             + "pulse.find_missing_role_declaration() FROM pulse.get_lease(), pulse.get_defaults(), pulse.get_session("
             + queries.isAutoCommit()
@@ -104,6 +116,14 @@ public record Session(
             }));
   }
 
+  public static long fetchServerId(InternalQueries queries)
+      throws SQLException, UncacheableException {
+    List<Long> ids = new ArrayList<>();
+    queries.execute(
+        "SELECT pulse.get_server_id()", List.of(), List.of(row -> ids.add(row.getLong(1))));
+    return ids.getFirst();
+  }
+
   private static Session readRow(ResultSet row) throws SQLException {
     return new Session(
         new Database(
@@ -124,6 +144,7 @@ public record Session(
         List.of((String[]) row.getArray("changed_settings").getArray()),
         List.of((String[]) row.getArray("defaults").getArray()),
         row.getBoolean("pg_is_in_recovery"),
+        List.of((Long[]) row.getArray("prepared_ids").getArray()),
         row.getString("find_missing_role_declaration"),
         row.getBoolean("trusts_policy_roles"),
         row.getInt("get_version") < SCHEMA_VERSION ? INSTALLATION_HINT : row.getString("problem"));

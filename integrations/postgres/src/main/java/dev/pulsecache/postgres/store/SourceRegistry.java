@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link SourceRecord} of a database current. Thread-safe. */
 public final class SourceRegistry {
@@ -31,23 +32,49 @@ public final class SourceRegistry {
    */
   public long registerServer(
       long sourceId, long serverId, long startId, long boundClusterId, long deadlineNs) {
-    if (new SourceRecord(boundClusterId, serverId).equals(recordsBySourceId.get(sourceId))) {
-      return boundClusterId;
-    }
-    sourceListener.accept(sourceId);
-    Key<SourceRecord> key = SourceRecord.TABLE.getKey(sourceId);
-    StoreWriter writer = store.createStore(deadlineNs);
     while (true) {
-      SourceRecord current = store.runCall(() -> writer.getAsync(key)).orElse(null);
-      var expected =
-          new SourceRecord(current == null ? generateId() : current.clusterId(), serverId);
-      if (expected.equals(current)
-          || commitRegistration(
-              writer, new Batch().expect(key, current).put(key, expected), sourceId, startId)) {
-        recordsBySourceId.put(sourceId, expected);
-        return expected.clusterId();
+      SourceRecord record = findRecord(sourceId, serverId, boundClusterId, deadlineNs);
+      if (record != null && record.serverId() == serverId) {
+        return record.clusterId();
+      }
+      SourceRecord replacement = tryReplaceRecord(sourceId, record, serverId, startId, deadlineNs);
+      if (replacement != null) {
+        return replacement.clusterId();
       }
     }
+  }
+
+  /** Reads the store, unless its last answer had {@code serverId} and {@code boundClusterId}. */
+  public @Nullable SourceRecord findRecord(
+      long sourceId, long serverId, long boundClusterId, long deadlineNs) {
+    var expected = new SourceRecord(boundClusterId, serverId);
+    if (expected.equals(recordsBySourceId.get(sourceId))) {
+      return expected;
+    }
+    sourceListener.accept(sourceId);
+    SourceRecord record =
+        store
+            .runCall(
+                () -> store.createStore(deadlineNs).getAsync(SourceRecord.TABLE.getKey(sourceId)))
+            .orElse(null);
+    if (record != null && record.serverId() == serverId) {
+      recordsBySourceId.put(sourceId, record);
+    }
+    return record;
+  }
+
+  /** Returns the new record, or null if the store no longer has {@code current}. */
+  public @Nullable SourceRecord tryReplaceRecord(
+      long sourceId, @Nullable SourceRecord current, long serverId, long startId, long deadlineNs) {
+    Key<SourceRecord> key = SourceRecord.TABLE.getKey(sourceId);
+    var replacement =
+        new SourceRecord(current == null ? generateId() : current.clusterId(), serverId);
+    Batch batch = new Batch().expect(key, current).put(key, replacement);
+    if (!commitRegistration(store.createStore(deadlineNs), batch, sourceId, startId)) {
+      return null;
+    }
+    recordsBySourceId.put(sourceId, replacement);
+    return replacement;
   }
 
   /**

@@ -3,13 +3,16 @@ package dev.pulsecache.postgres.store;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.ReservedTables;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The store's record of a block: transactions that have passed the barrier and may still commit.
@@ -45,6 +48,13 @@ public record WriteIntent(long sourceId, String blockId, long systemId, long tra
 
   public static WriteIntent create(long sourceId, long systemId, long transactionId) {
     return new WriteIntent(sourceId, UUID.randomUUID().toString(), systemId, transactionId);
+  }
+
+  /** Returns the 32-bit ids of the transactions that the blocks of a database name. */
+  public static Set<Long> listTransactionIds(StoreWriter store, long sourceId) {
+    return store.scan(INDEX.getKey(sourceId)).stream()
+        .map(row -> row.value().transactionId() & 0xFFFF_FFFFL)
+        .collect(Collectors.toSet());
   }
 
   @CanIgnoreReturnValue

@@ -76,6 +76,7 @@ final class ReportTimeTest {
             List.of(),
             List.of(),
             /* isStandby= */ false,
+            List.of(),
             null,
             false,
             null);
