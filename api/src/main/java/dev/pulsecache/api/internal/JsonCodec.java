@@ -190,7 +190,9 @@ public final class JsonCodec<T> implements Codec<T> {
    * @throws IllegalArgumentException if the receiver would get another value
    */
   public static <A> byte[] encodeArgument(Codec<A> codec, A value) {
-    return codec instanceof JsonCodec<A> json ? json.encodeArgument(value) : codec.encode(value);
+    return codec instanceof JsonCodec<A> json
+        ? json.encodeArgument(value)
+        : CustomRoundTrips.encodeChecked(codec, value);
   }
 
   /** Encodes the fields that {@link #encodeArgument} omits too, without any check. */

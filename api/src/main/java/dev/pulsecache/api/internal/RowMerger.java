@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.pulsecache.api.internal.RowSchema.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Objects are matched by field name or map key. An array element has no identity, so it is
  * matched with one whose declared fields are equal. The write is refused if an object with unknown
  * fields may have been moved or modified instead of removed: if an object of its type is added
- * anywhere in the row, or if its declared fields reappear at another position.
+ * anywhere in the row, if its declared fields reappear at another position, or if they all change.
  */
 final class RowMerger {
   /** An object as the writer sees it. */
@@ -38,6 +39,9 @@ final class RowMerger {
 
   /** For those values, an unknown field that is stored at their position. */
   private final Map<DeclaredValue, String> unknownFields = new HashMap<>();
+
+  /** The number of objects around the current value. */
+  private int depth;
 
   RowMerger(RowSchema schema) {
     this.schema = schema;
@@ -65,10 +69,16 @@ final class RowMerger {
             && !removeUnknownFields(index, stored)
                 .equals(normalizeValue(index, replacement, /* keepsUnknown= */ true))) {
           String field = findOwnUnknownField(index, stored);
+          if (depth > 0 && isReplaced(index, stored, replacement)) {
+            refuseIfPresent(field);
+          }
           recordValue(oldValues, index, stored, field);
           recordValue(newValues, index, replacement, field);
         }
-        return mergeObjects(node, storedFields, newFields);
+        depth++;
+        Map<?, ?> merged = mergeObjects(node, storedFields, newFields);
+        depth--;
+        return merged;
       }
       if (stored instanceof List<?> storedElements && replacement instanceof List<?> elements) {
         int content = RowSchema.getElementIndex(node, elements);
@@ -86,6 +96,14 @@ final class RowMerger {
     recordRemoval(index, stored);
     recordAddition(index, replacement);
     return replacement;
+  }
+
+  /** Returns whether a bean has several declared fields, and none has kept its value. */
+  private boolean isReplaced(int index, Object stored, Object replacement) {
+    return removeUnknownFields(index, stored) instanceof Map<?, ?> oldFields
+        && removeUnknownFields(index, replacement) instanceof Map<?, ?> newFields
+        && oldFields.size() > 1
+        && Collections.disjoint(oldFields.entrySet(), newFields.entrySet());
   }
 
   private Map<?, ?> mergeObjects(Node node, Map<?, ?> stored, Map<?, ?> replacement) {

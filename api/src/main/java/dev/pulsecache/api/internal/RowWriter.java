@@ -93,6 +93,11 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
     return addsMember ? stamp : storedStamp;
   }
 
+  /** Returns whether a put takes time in proportion to the row that it replaces. */
+  public boolean parsesStoredRow() {
+    return schema != null || shape != null || stamp.build() != null;
+  }
+
   public RowWriter withBuild(@Nullable RowBuild build) {
     return new RowWriter(stamp.withBuild(build), schema, shape);
   }

@@ -257,6 +257,11 @@ final class TypeInspector {
       return knownIndex;
     }
     Class<?> type = key.type().getRawClass();
+    if (bean.getObjectIdReader(decoding) != null) {
+      throw createError(
+          "%s has @JsonIdentityInfo, so equal values may differ in their bytes; refer to an object by a field with its id"
+              .formatted(type.getName()));
+    }
     var instantiator = bean.getValueInstantiator();
     if (!instantiator.canInstantiate()) {
       throw createError(

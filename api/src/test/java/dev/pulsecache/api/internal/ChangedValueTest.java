@@ -98,6 +98,13 @@ class ChangedValueTest {
   }
 
   @Test
+  void refusesRequestThatCustomCodecWouldChange() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> JsonCodec.encodeArgument(new TextOnlyCodec(), new Search("cake", 5)))
+        .withMessageContaining("value.limit");
+  }
+
+  @Test
   void refusesRowThatCustomCodecWouldChange() {
     var key = Table.of("searches", new TextOnlyCodec()).getKey(1);
 

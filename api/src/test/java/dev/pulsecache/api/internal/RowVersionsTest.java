@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old version's write keeps the field {@code x} of a new version, or is refused. */
 class RowVersionsTest {
@@ -179,6 +180,35 @@ class RowVersionsTest {
     assertThat(
             mergeRows(Codec.json(type), stored.replace('\'', '"'), replacement.replace('\'', '"')))
         .isEqualTo(expected.replace('\'', '"'));
+  }
+
+  record Line(int id, int count) {}
+
+  record Order(Line line, int total) {}
+
+  private static final String ORDER = "{'line':{'id':1,'count':1,'gift':true},'total':1,'x':7}";
+
+  @Test
+  void refusesToGiveUndeclaredFieldToAnotherObject() {
+    assertMerge(
+        Order.class,
+        ORDER,
+        "{'line':{'id':1,'count':2},'total':2}",
+        "{'line':{'id':1,'count':2,'gift':true},'total':2,'x':7}");
+    assertThatThrownBy(
+            () -> assertMerge(Order.class, ORDER, "{'line':{'id':2,'count':2},'total':1}", ""))
+        .isInstanceOf(TypeConflictException.class)
+        .hasMessageContaining("'gift'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replaced object that shares a value with its predecessor looks like a changed one",
+      withExceptions = AssertionError.class)
+  void refusesToGiveUndeclaredFieldToSimilarObject() {
+    assertThatThrownBy(
+            () -> assertMerge(Order.class, ORDER, "{'line':{'id':2,'count':1},'total':1}", ""))
+        .isInstanceOf(TypeConflictException.class);
   }
 
   sealed interface Payment {}

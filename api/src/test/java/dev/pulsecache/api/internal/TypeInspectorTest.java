@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import dev.pulsecache.api.Codec;
 import java.math.BigInteger;
 import java.time.DayOfWeek;
@@ -144,5 +146,15 @@ class TypeInspectorTest {
                 assertThatIllegalArgumentException()
                     .isThrownBy(() -> Codec.json(type))
                     .withMessageContainingAll(type.getName(), expectedMessage));
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  record Identified(String name) {}
+
+  @Test
+  void refusesObjectIds() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Codec.json(Identified.class))
+        .withMessageContainingAll("Identified", "@JsonIdentityInfo");
   }
 }

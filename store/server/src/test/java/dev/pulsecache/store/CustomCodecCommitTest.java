@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Row;
+import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.store.RowEvolutionTest.WrappedCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -139,6 +142,41 @@ final class CustomCodecCommitTest extends StoreScenario {
         });
 
     assertThat(scanCarts()).isEmpty();
+  }
+
+  @Test
+  void laterWriteWaitsForBatchThatExpectsBytesOrAbsence() {
+    Table<byte[]> blobs = Table.of("blobs", Codec.bytes()).withPartitionParts(1);
+    byte[] value = {1};
+    List<Integer> ids = IntStream.range(0, 20).boxed().toList();
+    cluster.evaluate(
+        WRITER,
+        context ->
+            context.joinAll(
+                ids.stream()
+                    .map(id -> context.getStore().putAsync(blobs.getKey(id, 0), value))
+                    .toList()));
+    // The client repeats the unanswered writes at the next leader, in any order.
+    cluster.getNetwork().isolateProcess(cluster.awaitLeaderId(0));
+
+    List<Boolean> results =
+        cluster.evaluate(
+            WRITER,
+            context -> {
+              StoreWriter store = context.getStore();
+              List<CallFuture<Boolean>> commits = new ArrayList<>();
+              List<CallFuture<?>> writes = new ArrayList<>();
+              for (int id : ids) {
+                commits.add(store.commitAsync(new Batch().expect(blobs.getKey(id, 0), value)));
+                writes.add(store.deleteAsync(blobs.getKey(id, 0)));
+                commits.add(store.commitAsync(new Batch().expect(blobs.getKey(id, 1), null)));
+                writes.add(store.putAsync(blobs.getKey(id, 1), value));
+              }
+              var _ = context.joinAll(writes);
+              return context.joinAll(commits);
+            });
+
+    assertThat(results).containsOnly(true);
   }
 
   private void putCarts(int count, Cart cart) {

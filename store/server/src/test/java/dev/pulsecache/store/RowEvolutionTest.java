@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two versions of a row type in one cluster, whose store runs the old version. */
 final class RowEvolutionTest {
@@ -296,6 +300,69 @@ final class RowEvolutionTest {
           assertThat(store.compareAndSet(key, current, next)).isTrue();
           assertThat(store.get(key)).hasValue(next);
         });
+  }
+
+  @Test
+  void expectationAfterPutIgnoresNewField() {
+    Key<OldUser> key = OLD_USERS.getKey("expected");
+    var user = new OldUser(2);
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("expected"), new NewUser(1, "a"));
+          assertThat(store.commit(new Batch().put(key, user).expect(key, new OldUser(1))))
+              .isFalse();
+          assertThat(store.commit(new Batch().put(key, user).expect(key, user))).isTrue();
+          assertThat(store.get(NEW_USERS.getKey("expected"))).hasValue(new NewUser(2, "a"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The store compares the function's row by its bytes",
+      withExceptions = AssertionError.class)
+  void expectationAfterUpdateIgnoresNewField() {
+    Key<OldUser> key = OLD_USERS.getKey("updated");
+    var batch = new Batch().update(key, ADD_VISITS, new OldUser(1)).expect(key, new OldUser(2));
+    runWithStore(store -> store.put(NEW_USERS.getKey("updated"), new NewUser(1, "a")));
+
+    boolean isCommitted = cluster.evaluate("app-0", context -> context.getStore().commit(batch));
+
+    assertThat(isCommitted).isTrue();
+  }
+
+  @Test
+  void compareAndSetSucceedsAlthoughNewFieldChangesAndChangesBack() {
+    Key<NewUser> newKey = NEW_USERS.getKey("toggled");
+    var user = new OldUser(1);
+    var isDone = new AtomicBoolean();
+    runWithStore(store -> store.put(newKey, new NewUser(1, "0")));
+    CompletableFuture<?> toggler =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int count = 1; !isDone.get(); count++) {
+                var next = new NewUser(1, String.valueOf(count % 2));
+                runWithStore(store -> store.put(newKey, next));
+                LockSupport.parkNanos(count % 7 * 1_000_000L);
+              }
+            });
+    List<Boolean> results = new ArrayList<>();
+    try {
+      while (results.size() < 300) {
+        try {
+          runWithStore(
+              store -> results.add(store.compareAndSet(OLD_USERS.getKey("toggled"), user, user)));
+        } catch (ServiceException e) {
+          // A refusal is no wrong answer.
+          assertThat(e.getKind())
+              .isIn(ServiceException.Kind.UNAVAILABLE, ServiceException.Kind.OUTCOME_UNKNOWN);
+        }
+      }
+    } finally {
+      isDone.set(true);
+      toggler.join();
+    }
+
+    assertThat(results).containsOnly(true);
   }
 
   @Test

@@ -141,6 +141,26 @@ final class RowStampTest extends StoreScenario {
   }
 
   @Test
+  void putCreatesRowWhoseInitialValueFunctionThrows() {
+    cluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of(),
+            registry ->
+                registry.addInitialValues(
+                    OFFERS,
+                    key -> {
+                      throw new IllegalArgumentException("no offer " + key);
+                    }));
+
+    runWithStore(store -> store.put(OFFERS.getKey(1), OFFER));
+
+    runWithStore(store -> assertThat(store.get(OFFERS.getKey(1))).hasValue(OFFER));
+  }
+
+  @Test
   void firstWriteOfAClientCarriesTheArgumentsFingerprint() {
     startOfferCluster(directory, 1);
     var oldFunction =

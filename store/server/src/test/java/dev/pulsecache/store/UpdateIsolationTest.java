@@ -12,12 +12,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.store.term.FunctionRunner;
 import dev.pulsecache.store.write.WritePipeline;
 import dev.pulsecache.store.write.WriteQueues;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Year;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +99,35 @@ final class UpdateIsolationTest {
     assertThat(List.of(slow, next)).noneMatch(CompletableFuture::isDone);
     isReleased.set(true);
     assertThat(List.of(slow.join(), next.join())).containsExactly(101L, 102L);
+  }
+
+  @Test
+  void checkOfLargeStoredRowsEndsAtTheDeadline() {
+    record History(List<Year> years) {}
+    Table<History> histories = Table.of("histories", History.class).withPartitionParts(1);
+    var stored = new History(Collections.nCopies(20_000, Year.of(2030)));
+    var empty = new History(List.of());
+    var batch = new Batch();
+    startCluster("60s");
+    for (int index = 0; index < 200; index++) {
+      var key = histories.getKey(0, index);
+      cluster.evaluate(WRITER, context -> context.getStore().putAsync(key, stored).join());
+      batch.put(key, empty);
+    }
+
+    // Checking 4 million values takes seconds.
+    assertThatThrownBy(
+            cluster.evaluateAsync(
+                    WRITER, Duration.ofMillis(200), context -> context.getStore().commit(batch))
+                ::join)
+        .hasCauseInstanceOf(ServiceException.class);
+
+    var key = histories.getKey(0, 199);
+    boolean isUnchanged =
+        cluster.evaluate(WRITER, context -> context.getStore().compareAndSet(key, stored, empty));
+    assertThat(isUnchanged).isTrue();
+    boolean isCommitted = cluster.evaluate(WRITER, context -> context.getStore().commit(batch));
+    assertThat(isCommitted).isTrue();
   }
 
   @Test

@@ -34,6 +34,8 @@ final class RetriedCommit {
   /** A batch's stored rows may exceed a run's memory, so they are read in parts of this size. */
   private static final int READ_BYTES = StoreLimits.MAX_VALUE_BYTES;
 
+  private static final int MAX_REPEAT_COUNT = 32;
+
   private static final int FIRST_READ_COUNT = 4;
 
   private final ScopedStore store;
@@ -48,6 +50,7 @@ final class RetriedCommit {
 
   private final Queue<Key<?>> unreadKeys = new ArrayDeque<>();
   private int readCount;
+  private int repeatCount;
   private int consecutiveRefusalCount;
   private boolean hasReadUnexpectedValue;
 
@@ -57,9 +60,15 @@ final class RetriedCommit {
     this.expectations = new ValueExpectations(operations);
   }
 
-  /** Returns whether the stored row of {@code operation} may cause another attempt. */
-  static boolean mayCauseRetry(Batch.Operation operation) {
-    return ValueExpectations.expectsValue(operation) || putsCustomFields(operation);
+  /**
+   * Returns whether the stored row decides the effect of {@code operation}, so that no later write
+   * may overtake it. The users of reserved tables order their own writes.
+   */
+  static boolean testsRow(Batch.Operation operation) {
+    return ValueExpectations.expectsValue(operation)
+        || putsCustomFields(operation)
+        || (operation instanceof Batch.Expect
+            && !ReservedTables.isReserved(operation.key().getTable().getName()));
   }
 
   private static boolean putsCustomFields(Batch.Operation operation) {
@@ -143,9 +152,18 @@ final class RetriedCommit {
 
   private boolean rewriteExpectations(Map<Key<?>, byte[]> rows) {
     List<Batch.Operation> next = expectations.expectStoredBytes(rows);
-    // If the same bytes fail twice, the cause is another expectation of the batch.
-    if (next == null || (rewritten != null && expectations.hasEqualExpectations(rewritten, next))) {
+    if (next == null) {
       return false;
+    }
+    // The same bytes fail twice if the row has changed and changed back.
+    boolean isRepeated = rewritten != null && expectations.hasEqualExpectations(rewritten, next);
+    repeatCount = isRepeated ? repeatCount + 1 : 0;
+    if (isRepeated && expectations.testsWrittenRow()) {
+      return false;
+    } else if (repeatCount > MAX_REPEAT_COUNT) {
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE,
+          "a row that the batch expects changed before each of %d attempts".formatted(repeatCount));
     }
     expectations.listKeys().forEach(store.reads::recordKey);
     rewritten = next;

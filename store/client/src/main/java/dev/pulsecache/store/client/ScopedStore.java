@@ -165,11 +165,13 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public CallFuture<Boolean> commitAsync(Batch batch) {
-    List<Batch.Operation> operations = addBuild(reads.protectUnseenFields(batch.getOperations()));
+    List<Batch.Operation> operations =
+        addBuild(
+            reads.protectUnseenFields(ValueExpectations.removeSatisfied(batch.getOperations())));
     if (operations.isEmpty()) {
       return () -> true;
     }
-    if (operations.stream().noneMatch(RetriedCommit::mayCauseRetry)) {
+    if (operations.stream().noneMatch(RetriedCommit::testsRow)) {
       return sequencer.startWrite(operations, () -> sendCommit(operations), null);
     }
     var commit = new RetriedCommit(this, operations);

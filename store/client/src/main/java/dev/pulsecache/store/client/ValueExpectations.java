@@ -7,6 +7,7 @@ import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class ValueExpectations {
   /** The indexes of the expectations that test a stored value, and not an earlier operation's. */
   private final List<Integer> expectationIndexes = new ArrayList<>();
 
+  /** Whether an expectation tests the result of an earlier operation, which no read shows. */
+  private boolean testsWrittenRow;
+
   ValueExpectations(List<Batch.Operation> operations) {
     this.operations = operations;
     Set<Key<?>> writtenKeys = new HashSet<>();
@@ -31,10 +35,43 @@ final class ValueExpectations {
       Batch.Operation operation = operations.get(index);
       if (!(operation instanceof Batch.Expect)) {
         writtenKeys.add(operation.key());
-      } else if (expectsValue(operation) && !writtenKeys.contains(operation.key())) {
+      } else if (writtenKeys.contains(operation.key())) {
+        testsWrittenRow = true;
+      } else {
         expectationIndexes.add(index);
       }
     }
+    if (expectationIndexes.stream()
+        .map(operations::get)
+        .noneMatch(ValueExpectations::expectsValue)) {
+      expectationIndexes.clear(); // The store's comparison is final.
+    }
+  }
+
+  /**
+   * Returns the batch without each expectation of the value that it has just put. The store would
+   * compare it with a row that also has the fields of other versions.
+   */
+  static List<Batch.Operation> removeSatisfied(List<Batch.Operation> operations) {
+    if (operations.stream().skip(1).noneMatch(ValueExpectations::expectsValue)) {
+      return operations;
+    }
+    Map<Key<?>, byte @Nullable []> putValues = new HashMap<>();
+    List<Batch.Operation> remaining = new ArrayList<>();
+    for (Batch.Operation operation : operations) {
+      if (!(operation instanceof Batch.Expect expect)) {
+        putValues.put(operation.key(), operation instanceof Batch.Put put ? put.value() : null);
+      } else if (expectsValue(expect)
+          && Arrays.equals(expect.value(), putValues.get(expect.key()))) {
+        continue;
+      }
+      remaining.add(operation);
+    }
+    return remaining;
+  }
+
+  boolean testsWrittenRow() {
+    return testsWrittenRow;
   }
 
   /** Returns whether {@code operation} expects a value that may have several encodings. */
@@ -54,9 +91,11 @@ final class ValueExpectations {
     for (int index : expectationIndexes) {
       var expect = (Batch.Expect) operations.get(index);
       byte[] stored = rows.get(expect.key());
-      if (stored == null
-          || !decodesToExpected(
-              expect.key().getTable().getCodec(), stored, requireNonNull(expect.value()))) {
+      if (!Arrays.equals(stored, expect.value())
+          && (stored == null
+              || !expectsValue(expect)
+              || !decodesToExpected(
+                  expect.key().getTable().getCodec(), stored, requireNonNull(expect.value())))) {
         return null;
       }
       rewritten.set(index, new Batch.Expect(expect.key(), stored));
@@ -75,8 +114,7 @@ final class ValueExpectations {
 
   private static <V> boolean decodesToExpected(Codec<V> codec, byte[] stored, byte[] expected) {
     try {
-      return Arrays.equals(stored, expected)
-          || Arrays.equals(codec.encode(codec.decode(stored)), expected);
+      return Arrays.equals(codec.encode(codec.decode(stored)), expected);
     } catch (IllegalArgumentException e) {
       return false; // A row that does not decode holds no value of this type.
     }

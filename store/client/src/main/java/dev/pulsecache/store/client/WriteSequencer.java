@@ -86,8 +86,7 @@ final class WriteSequencer {
     scope.checkOpen();
     Map<Key<?>, Access> accesses = new HashMap<>();
     for (Batch.Operation operation : operations) {
-      boolean testsRow =
-          operation instanceof Batch.Expect || RetriedCommit.mayCauseRetry(operation);
+      boolean testsRow = operation instanceof Batch.Expect || RetriedCommit.testsRow(operation);
       accesses.merge(
           operation.key(), new Access(operation.getClass(), testsRow), Access::combineWith);
     }

@@ -127,6 +127,12 @@ public final class RowTable {
     return StoredValues.getStamp(values.get(key));
   }
 
+  /** Returns 0 for an absent row. */
+  public int getValueLength(byte[] key) {
+    Object stored = values.get(key);
+    return stored == null ? 0 : StoredValues.getLength(stored);
+  }
+
   /** Returns the heap bytes that storing {@code row} would add, or 0. Thread-safe. */
   public long computeGrowthBytes(KeyValue row) {
     byte[] value = row.value();

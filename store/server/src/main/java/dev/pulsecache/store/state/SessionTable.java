@@ -1,5 +1,8 @@
 package dev.pulsecache.store.state;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.SessionId;
 import dev.pulsecache.store.client.WriteId;
 import java.util.ArrayList;
@@ -9,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +38,22 @@ public final class SessionTable {
   private long usedBytes;
 
   private static final class Session {
-    final NavigableMap<Long, WriteReply> replies = new TreeMap<>();
+    final NavigableMap<Long, StoredReply> replies = new TreeMap<>();
     long firstPendingSequence;
+  }
+
+  /** {@code body} has the form of {@link StoredValues}, so it occupies what it is counted for. */
+  private record StoredReply(Status status, Object body) {
+    WriteReply unpackReply() {
+      return new WriteReply(status, requireNonNull(StoredValues.unpackValue(body)));
+    }
   }
 
   /** Returns the reply of an applied write, if it is still kept. */
   public @Nullable WriteReply findReply(WriteId id) {
     Session session = sessions.get(id.sessionId());
-    return session == null ? null : session.replies.get(id.sequence());
+    StoredReply reply = session == null ? null : session.replies.get(id.sequence());
+    return reply == null ? null : reply.unpackReply();
   }
 
   /** Returns whether a write may have been applied even if {@link #findReply} finds nothing. */
@@ -64,8 +76,9 @@ public final class SessionTable {
     }
     sessions.putLast(id.sessionId(), session);
     releaseReplies(session, Math.max(session.firstPendingSequence, id.firstPendingSequence()));
-    if (session.replies.putIfAbsent(id.sequence(), reply) == null) {
-      usedBytes += getSizeBytes(reply);
+    var stored = new StoredReply(reply.status(), StoredValues.packContent(reply.body()));
+    if (session.replies.putIfAbsent(id.sequence(), stored) == null) {
+      usedBytes += getSizeBytes(stored);
     }
     while (usedBytes > MAX_BYTES) {
       Map.Entry<SessionId, Session> oldest = sessions.pollFirstEntry();
@@ -87,18 +100,19 @@ public final class SessionTable {
     return usedBytes;
   }
 
-  /** Returns the commands that rebuild this table from an empty one. */
-  List<Command> exportCommands() {
-    List<Command> commands = new ArrayList<>();
+  /** Returns the commands that rebuild this table from an empty one, each created on demand. */
+  List<Supplier<Command>> exportCommands() {
+    List<Supplier<Command>> commands = new ArrayList<>();
     sessions.forEach(
         (id, session) ->
             session.replies.forEach(
-                (sequence, reply) ->
-                    commands.add(
-                        new Command.RecordReply(
-                            new WriteId(id, sequence, session.firstPendingSequence), reply))));
+                (sequence, reply) -> {
+                  var writeId = new WriteId(id, sequence, session.firstPendingSequence);
+                  commands.add(() -> new Command.RecordReply(writeId, reply.unpackReply()));
+                }));
     // Last, because it closes the older generations, whose open sessions precede it.
-    commands.add(new Command.RaiseSessionGeneration(generation));
+    var raise = new Command.RaiseSessionGeneration(generation);
+    commands.add(() -> raise);
     return commands;
   }
 
@@ -109,7 +123,7 @@ public final class SessionTable {
     }
   }
 
-  private static int getSizeBytes(WriteReply reply) {
-    return REPLY_OVERHEAD_BYTES + reply.body().length;
+  private static int getSizeBytes(StoredReply reply) {
+    return REPLY_OVERHEAD_BYTES + StoredValues.getLength(reply.body);
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The replicated state of one shard: a deterministic function of the log. */
 public final class ShardState {
@@ -49,15 +50,15 @@ public final class ShardState {
   /** Copies the bounded session table, but no row. */
   public StateMachine.Snapshot captureSnapshot() {
     var originCommand = new Command.UpdateOrigin(origin.exportRecord());
-    List<Command> sessionCommands = sessions.exportCommands();
+    List<Supplier<Command>> sessionCommands = sessions.exportCommands();
     RowTable.Snapshot rowSnapshot = rows.openSnapshot();
     return new StateMachine.Snapshot() {
       @Override
       public void writeTo(OutputStream output) throws IOException {
         var writer = new SnapshotFormat.Writer(output);
         writer.writeCommand(originCommand);
-        for (Command command : sessionCommands) {
-          writer.writeCommand(command);
+        for (Supplier<Command> command : sessionCommands) {
+          writer.writeCommand(command.get());
         }
         for (Iterable<KeyValue> changes : rowSnapshot.getChanges()) {
           for (KeyValue row : changes) {

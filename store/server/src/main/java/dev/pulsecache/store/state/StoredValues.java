@@ -34,7 +34,7 @@ final class StoredValues {
     };
   }
 
-  private static Object packContent(byte[] value) {
+  static Object packContent(byte[] value) {
     if (value.length <= CHUNK_BYTES) {
       return value;
     }

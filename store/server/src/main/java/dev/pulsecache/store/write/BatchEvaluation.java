@@ -1,9 +1,11 @@
 package dev.pulsecache.store.write;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.InitialValueFunction;
+import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;
 import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.state.RowKey;
@@ -30,6 +32,9 @@ final class BatchEvaluation implements FunctionRunner.Task {
   /** No further write starts after this time, so each has nearly all of the runner's timeout. */
   private static final long MAX_START_DELAY_NS = 50_000_000;
 
+  /** Stands for a function in the runner, which schedules by name. */
+  private static final String ROW_CHECK_NAME = "that checks stored rows";
+
   private static final WriteReply DEADLINE_PASSED =
       WriteReply.createError(Status.UNAVAILABLE, "the deadline passed in the shard's write queue");
 
@@ -39,6 +44,9 @@ final class BatchEvaluation implements FunctionRunner.Task {
   /** The replies of the leading writes that were evaluated. */
   final List<WriteReply> replies = new ArrayList<>(1);
 
+  /** The length of the stored rows that the puts parse. */
+  private long parsedBytes;
+
   private final StoreContext context;
   private final ShardState state;
   private final OwnershipCheck ownership;
@@ -46,6 +54,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
   private final List<PendingWrite> writes;
   private final List<@Nullable WriteReply> knownReplies = new ArrayList<>(1);
   private final Consumer<BatchEvaluation> onEvaluated;
+  private boolean isParsingLong;
   private volatile @Nullable PendingWrite functionWrite;
   private volatile @Nullable String runningFunctionName;
   private volatile @Nullable RowKey runningKey;
@@ -78,6 +87,17 @@ final class BatchEvaluation implements FunctionRunner.Task {
       knownReplies.add(reply);
       if (reply == null && functionWrite == null && findFunctionName(write) != null) {
         functionWrite = write;
+      }
+    }
+    for (int index = 0; index < writes.size(); index++) {
+      for (WriteOperation operation : writes.get(index).request.operations()) {
+        if (knownReplies.get(index) == null
+            && operation instanceof WriteOperation.Put(KeyValue row, RowWriter writer)
+            && row.value() != null
+            && writer != null
+            && writer.parsesStoredRow()) {
+          parsedBytes += state.rows.getValueLength(row.key());
+        }
       }
     }
   }
@@ -122,15 +142,18 @@ final class BatchEvaluation implements FunctionRunner.Task {
   }
 
   /**
-   * Calls {@code onEvaluated} on the event loop: at once, unless the application's code may run.
+   * Calls {@code onEvaluated} on the event loop: at once, unless the application's code may run or
+   * the puts parse more than {@code maxParsedBytes}. Returns the bytes that it has parsed at once.
    */
-  void start() {
-    if (functionWrite == null) {
-      run();
-      handleReturn();
-    } else {
+  long start(long maxParsedBytes) {
+    if (functionWrite != null || parsedBytes > maxParsedBytes) {
+      isParsingLong = parsedBytes > maxParsedBytes;
       context.functions().startTask(this);
+      return 0;
     }
+    run();
+    handleReturn();
+    return parsedBytes;
   }
 
   @Override
@@ -139,10 +162,15 @@ final class BatchEvaluation implements FunctionRunner.Task {
     do {
       PendingWrite write = writes.get(replies.size());
       WriteReply reply = knownReplies.get(replies.size());
-      if (reply == null && findFunctionName(write) != null) {
+      if (reply == null && (isParsingLong || findFunctionName(write) != null)) {
         functionWrite = write;
       }
-      replies.add(reply == null ? evaluator.evaluateWrite(write.request) : reply);
+      replies.add(
+          reply != null
+              ? reply
+              : evaluator.evaluateWrite(
+                  write.request,
+                  () -> isParsingLong && context.clock().getMonotonicNs() >= write.deadlineNs));
     } while (replies.size() < writes.size()
         && evaluator.getEvaluatedBytes() < WritePipeline.TARGET_BYTES
         && context.clock().getMonotonicNs() < lastStartNs);
@@ -151,9 +179,10 @@ final class BatchEvaluation implements FunctionRunner.Task {
   @Override
   public String getFunctionName() {
     String running = runningFunctionName;
+    PendingWrite write = functionWrite;
     return running != null
         ? running
-        : requireNonNull(findFunctionName(requireNonNull(functionWrite)));
+        : requireNonNullElse(write == null ? null : findFunctionName(write), ROW_CHECK_NAME);
   }
 
   @Override
@@ -176,8 +205,10 @@ final class BatchEvaluation implements FunctionRunner.Task {
 
   @Override
   public void handleTimeout() {
-    requireNonNull(functionWrite).timedOutFunctionName = getFunctionName();
+    requireNonNullElse(functionWrite, writes.getFirst()).timedOutFunctionName = getFunctionName();
     reservation.release();
-    new BatchEvaluation(context, state, ownership, pendingRows, writes, onEvaluated).start();
+    var _ =
+        new BatchEvaluation(context, state, ownership, pendingRows, writes, onEvaluated)
+            .start(/* maxParsedBytes= */ 0);
   }
 }

@@ -10,6 +10,7 @@ import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.InitialValueFunction;
@@ -33,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,13 +94,18 @@ public final class BatchEvaluator {
 
   /** Returns the reply to send once the batch is committed, for a write that has none recorded. */
   public WriteReply evaluateWrite(WriteRequest request) {
+    return evaluateWrite(request, () -> false);
+  }
+
+  /** Refuses the write if {@code isLate} returns true before one of its operations. */
+  WriteReply evaluateWrite(WriteRequest request, BooleanSupplier isLate) {
     WriteReply reply = replies.get(request.id());
     if (reply != null) {
       return reply;
     }
     Map<RowKey, KeyValue> writeRows = new HashMap<>();
     try {
-      reply = applyOperations(request.operations(), writeRows);
+      reply = applyOperations(request.operations(), writeRows, isLate);
     } catch (Throwable e) {
       return recordReply(request.id(), FunctionFailures.describeFailure(e));
     }
@@ -120,15 +127,20 @@ public final class BatchEvaluator {
   }
 
   private WriteReply applyOperations(
-      List<WriteOperation> operations, Map<RowKey, KeyValue> writeRows) {
+      List<WriteOperation> operations, Map<RowKey, KeyValue> writeRows, BooleanSupplier isLate) {
     long writeBytes = 0;
-    long requestBytes = 0;
+    long producedHeapBytes = 0;
     long growthBytes = 0;
     byte[] result = NO_BYTES;
     for (WriteOperation operation : operations) {
+      if (isLate.getAsBoolean()) {
+        return WriteReply.createError(
+            Status.UNAVAILABLE,
+            "the deadline passed while the shard checked the stored rows; use smaller batches");
+      }
       KeyValue row = operation.operand();
       var key = new RowKey(row.key());
-      requestBytes += row.getEncodedBytes();
+      producedHeapBytes -= getHeapBytes(row);
       if (operation instanceof WriteOperation.Expect) {
         if (!Arrays.equals(row.value(), readValue(key, writeRows))) {
           return EXPECTATION_FAILED;
@@ -184,13 +196,19 @@ public final class BatchEvaluator {
       }
       writeRows.put(key, row);
       writeBytes += row.getEncodedBytes();
+      producedHeapBytes += getHeapBytes(row);
       StoreLimits.checkSize("written length in bytes", writeBytes, StoreLimits.MAX_WRITE_BYTES);
     }
-    if (!reservation.tryAdd(Math.max(0, writeBytes + result.length - requestBytes), growthBytes)) {
+    producedHeapBytes += HeapBytes.getArrayBytes(result.length);
+    if (!reservation.tryAdd(Math.max(0, producedHeapBytes), growthBytes)) {
       return WritePipeline.QUEUE_FULL;
     }
     evaluatedBytes += writeBytes;
     return new WriteReply(Status.OK, result);
+  }
+
+  private static long getHeapBytes(KeyValue row) {
+    return row.value() == null ? 0 : HeapBytes.getArrayBytes(row.value().length);
   }
 
   private KeyValue applyPut(KeyValue row, RowWriter writer, Map<RowKey, KeyValue> writeRows) {
@@ -200,8 +218,8 @@ public final class BatchEvaluator {
     }
     byte[] stored = null;
     if (mergesFields(row, writer)) {
-      stored = readValue(key, writeRows);
-    } else if (writer.shape() != null || writer.stamp().build() != null) {
+      stored = readReplacedValue(key, writeRows);
+    } else if (writer.parsesStoredRow()) {
       stored = readStoredValue(key, writeRows);
     }
     String tableName = Key.decodeTableName(row.key());
@@ -243,6 +261,17 @@ public final class BatchEvaluator {
   private byte @Nullable [] readStoredValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
     KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
     return written != null ? written.value() : state.rows.getValue(key.bytes());
+  }
+
+  /** A key for which the initial value function throws has no field to keep. */
+  private byte @Nullable [] readReplacedValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
+    try {
+      return readValue(key, writeRows);
+    } catch (FunctionFailures.DisabledException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      return null;
+    }
   }
 
   private byte @Nullable [] readValue(RowKey key, Map<RowKey, KeyValue> writeRows) {

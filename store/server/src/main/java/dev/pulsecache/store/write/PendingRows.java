@@ -2,7 +2,7 @@ package dev.pulsecache.store.write;
 
 /** Counts the rows that were evaluated and are not yet applied. Thread-safe. */
 public final class PendingRows {
-  /** The bytes of rows and results beyond those of their requests, which the queues count. */
+  /** The heap bytes of rows and results beyond those of their requests, which the queues count. */
   private long producedBytes;
 
   private long growthBytes;
@@ -18,7 +18,11 @@ public final class PendingRows {
      */
     boolean tryAdd(long addedProducedBytes, long addedGrowthBytes) {
       synchronized (PendingRows.this) {
-        if (isReleased || producedBytes + addedProducedBytes > WriteQueues.MAX_TOTAL_BYTES) {
+        // The largest write alone may exceed the limit.
+        if (isReleased
+            || (producedBytes > 0
+                && addedProducedBytes > 0
+                && producedBytes + addedProducedBytes > WriteQueues.MAX_TOTAL_BYTES)) {
           return false;
         }
         producedBytes += addedProducedBytes;

@@ -58,6 +58,9 @@ public final class WritePipeline {
 
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 
+  /** Parsing this much of stored rows takes 2 ms, or 100 ms for the slowest types. */
+  private static final int MAX_PARSED_BYTES_PER_ITERATION = 256 << 10;
+
   static final WriteReply QUEUE_FULL =
       WriteReply.createError(Status.OVERLOADED, "the shard's write queue is full");
 
@@ -78,6 +81,7 @@ public final class WritePipeline {
   private boolean isTimerScheduled;
   private boolean isPaused;
   private long nextEntryNs;
+  private long iterationParsedBytes;
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
@@ -176,6 +180,7 @@ public final class WritePipeline {
    * and issues no grant that it must revoke at once.
    */
   public void releaseAppliedBarriers() {
+    iterationParsedBytes = 0;
     while (!appliedBarriers.isEmpty()) {
       appliedBarriers.remove().release();
     }
@@ -183,14 +188,16 @@ public final class WritePipeline {
 
   private void startBatch(WriteBatch batch) {
     unproposedBatches.add(batch);
-    new BatchEvaluation(
-            context,
-            state,
-            ownership,
-            pendingRows,
-            batch.writes,
-            evaluation -> finishEvaluation(batch, evaluation))
-        .start();
+    long parsedBytes =
+        new BatchEvaluation(
+                context,
+                state,
+                ownership,
+                pendingRows,
+                batch.writes,
+                evaluation -> finishEvaluation(batch, evaluation))
+            .start(Math.max(0, MAX_PARSED_BYTES_PER_ITERATION - iterationParsedBytes));
+    iterationParsedBytes += parsedBytes;
   }
 
   private void finishEvaluation(WriteBatch batch, BatchEvaluation evaluation) {
