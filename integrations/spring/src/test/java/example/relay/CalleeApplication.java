@@ -31,6 +31,9 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.RequestBody;
+import org.springframework.web.bind.annotation.RequestHeader;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
@@ -104,6 +107,18 @@ class CalleeApplication {
   @RequestMapping("/status")
   ResponseEntity<String> sendStatus(@RequestParam int code) {
     return ResponseEntity.status(code).body("status " + code);
+  }
+
+  @PostMapping("/cookies")
+  ResponseEntity<String> exchangeCookies(
+      @RequestHeader("Cookie") String received, @RequestBody String sent) {
+    return ResponseEntity.ok().header("Set-Cookie", sent).body(received);
+  }
+
+  @PulseCacheable(cacheAtCallers = true)
+  @GetMapping("/greeting")
+  String getGreeting() {
+    return "hello";
   }
 
   @GetMapping("/logo")

@@ -2,6 +2,7 @@ package example.relay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.spring.PulseCacheable;
 import feign.Capability;
 import feign.Client;
 import feign.Request;
@@ -79,8 +80,13 @@ class CallerApplication {
 
   private final ApplicationContext context;
   private final String calleeUrl;
+  private final RestClient restClient;
 
-  CallerApplication(ApplicationContext context, @Value("${callee.url}") String calleeUrl) {
+  CallerApplication(
+      ApplicationContext context,
+      @Value("${callee.url}") String calleeUrl,
+      RestClient.Builder builder) {
+    this.restClient = builder.build();
     this.context = context;
     this.calleeUrl = calleeUrl;
   }
@@ -127,6 +133,33 @@ class CallerApplication {
     }
   }
 
+  @PulseCacheable
+  @GetMapping("/greeting")
+  String fetchGreeting() {
+    return restClient.get().uri(calleeUrl + "/greeting").retrieve().body(String.class);
+  }
+
+  /** Returns the cookies that the callee got, and how the client has parsed {@code cookie}. */
+  @GetMapping("/cookies")
+  String exchangeCookies(@RequestParam String cookie) {
+    return createWebClient()
+        .post()
+        .uri(calleeUrl + "/cookies")
+        .cookie("a", "1")
+        .cookie("b", "2")
+        .bodyValue(cookie)
+        .exchangeToMono(
+            response ->
+                response
+                    .bodyToMono(String.class)
+                    .map(
+                        body ->
+                            body
+                                + " "
+                                + response.cookies().toString().replaceAll("Expires=[^;]*", "")))
+        .block();
+  }
+
   private ResponseEntity<String> sendRequest(String client, URI uri, String body)
       throws IOException {
     HttpMethod method = body.isEmpty() ? HttpMethod.GET : HttpMethod.POST;
@@ -143,7 +176,7 @@ class CallerApplication {
             .block();
       }
       default -> {
-        var request = context.getBean(RestClient.Builder.class).build().method(method).uri(uri);
+        var request = restClient.method(method).uri(uri);
         yield (body.isEmpty() ? request : request.body(body)).retrieve().toEntity(String.class);
       }
     };

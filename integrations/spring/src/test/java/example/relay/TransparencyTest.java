@@ -34,11 +34,14 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.SpringApplication;
+import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.boot.restclient.RestClientCustomizer;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.task.TaskDecorator;
+import org.springframework.http.HttpMethod;
 import org.springframework.http.client.BufferingClientHttpRequestFactory;
+import org.springframework.http.client.ClientHttpRequest;
 import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
@@ -74,6 +77,23 @@ class TransparencyTest {
     @Bean
     SecurityFilterChain filterChain(HttpSecurity http) {
       return http.csrf(csrf -> csrf.disable()).headers(headers -> headers.disable()).build();
+    }
+  }
+
+  /** Adds a header, and sends every request to the callee without the cache. */
+  static final class HeaderFactory extends SimpleClientHttpRequestFactory {
+    @Override
+    public ClientHttpRequest createRequest(URI uri, HttpMethod method) throws IOException {
+      var request = super.createRequest(URI.create(getUrl(plainCallee) + uri.getPath()), method);
+      request.getHeaders().set("Library", "custom");
+      return request;
+    }
+  }
+
+  static class CustomizedLibrary {
+    @Bean
+    ClientHttpRequestFactoryBuilder<?> factoryBuilder() {
+      return _ -> new HeaderFactory();
     }
   }
 
@@ -118,7 +138,7 @@ class TransparencyTest {
             "--spring.cloud.openfeign.compression.response.enabled=true",
             "--management.tracing.baggage.remote-fields=tenant",
             "--pulse.cluster-file=" + clusterFile,
-            "--pulse.trusted-calls=org.springframework.context.annotation.Configuration.*,org.example.**",
+            "--pulse.trusted-calls=org.springframework.context.annotation.Configuration.*,org.example.**,${declaration:example.none.**}",
             "--spring.autoconfigure.exclude="
                 + "org.springframework.boot.jdbc.autoconfigure.DataSourceAutoConfiguration"));
   }
@@ -203,6 +223,81 @@ class TransparencyTest {
     }
   }
 
+  /** The request timeout and the callee's block are both far above the clients' timeouts. */
+  @Test
+  void keepsReadTimeouts() {
+    String[] settings = {
+      "--spring.http.clients.read-timeout=200ms",
+      "--spring.cloud.openfeign.client.config.callee.read-timeout=200"
+    };
+    try (var plain = startPlainCaller(settings);
+        var cached = startCaller("timed-0", settings)) {
+      for (String client : CLIENTS) {
+        assertSameTimeout(plain, cached, client);
+      }
+    }
+  }
+
+  @Test
+  void keepsReadTimeoutOfGroup() {
+    String setting = "--spring.http.serviceclient.callee.read-timeout=200ms";
+    try (var plain = startPlainCaller(setting);
+        var cached = startCaller("timed-0", setting)) {
+      assertSameTimeout(plain, cached, "http-interface");
+    }
+  }
+
+  private static void assertSameTimeout(
+      ConfigurableApplicationContext plain, ConfigurableApplicationContext cached, String client) {
+    String expected = sendCall(plain, client, "/blocked", 0);
+    assertThat(expected).startsWith("failed");
+    assertThat(sendCall(cached, client, getUrl(plainCallee) + "/blocked", 0)).isEqualTo(expected);
+    assertThat(sendCall(cached, client, "/blocked", 0)).isEqualTo(expected);
+    assertThat(sendCall(cached, client, "/blocked", 1)).isEqualTo(expected);
+  }
+
+  @Test
+  void cachesCallOfClientWithReadTimeout() {
+    try (var timed = startCaller("timed-0", "--spring.http.clients.read-timeout=1m")) {
+      waitUntil(
+          () ->
+              sendGet(timed, "/greeting")
+                  .headers()
+                  .allValues("Cache-Status")
+                  .contains("pulse; hit"));
+      assertThat(sendGet(timed, "/greeting").body()).isEqualTo("hello");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"theme=dark; Path=/; SameSite=Lax; Max-Age=60; HttpOnly", "cart={\"items\":0}"})
+  void keepsCookiesOfWebClient(String cookie) {
+    String target = "/cookies?cookie=" + URLEncoder.encode(cookie, UTF_8);
+    assertThat(sendGet(caller, target).body())
+        .startsWith("a=1; b=2")
+        .isEqualTo(sendGet(plainCaller, target).body());
+  }
+
+  /** As the JDK's client does. Reactor Netty sends the bytes, which Tomcat refuses. */
+  @Test
+  void encodesTargetOutsideAscii() {
+    assertThat(sendCall(caller, "rest-client", "/echo?text=caf\u00e9", 0))
+        .contains("text=caf%C3%A9");
+  }
+
+  @Test
+  void routesCustomizedLibraryOnlyIfDeclared() {
+    String customizer = "--spring.main.sources=" + CustomizedLibrary.class.getName();
+    try (var customized = startCaller("timed-0", customizer)) {
+      assertThat(sendCall(customized, "rest-client", "/echo", 0)).contains("library=[custom]");
+    }
+    String declaration = "--declaration=" + HeaderFactory.class.getName() + ".*";
+    try (var declared = startCaller("timed-0", customizer, declaration)) {
+      assertThat(sendCall(declared, "rest-client", "/address", 0)).endsWith("0.0.0.0");
+    }
+  }
+
   @Test
   void routesTransportThatCustomizerSets() {
     var factory = new BufferingClientHttpRequestFactory(new SimpleClientHttpRequestFactory());
@@ -210,18 +305,10 @@ class TransparencyTest {
     assertThat(fetchWithFactory(factory, getUrl(callee) + "/address")).isEqualTo("127.0.0.1");
   }
 
-  /** The factory also resolves the service's name, as DNS would. */
   @Test
   void keepsFactoryThatChangesRequests() {
-    ClientHttpRequestFactory factory =
-        (uri, method) -> {
-          var request =
-              new SimpleClientHttpRequestFactory()
-                  .createRequest(URI.create(getUrl(callee) + uri.getPath()), method);
-          request.getHeaders().set("Tenant", "north");
-          return request;
-        };
-    assertThat(fetchWithFactory(factory, "http://callee/echo")).contains("tenant=[north]");
+    assertThat(fetchWithFactory(new HeaderFactory(), "http://callee/echo"))
+        .contains("library=[custom]");
   }
 
   /** Applies the customizers as if the application's own had set {@code factory}. */

@@ -49,6 +49,11 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
   }
 
   @Override
+  public boolean preservesValues() {
+    return true;
+  }
+
+  @Override
   public boolean isImmutable() {
     return true;
   }

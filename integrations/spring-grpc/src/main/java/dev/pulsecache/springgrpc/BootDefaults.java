@@ -1,14 +1,10 @@
 package dev.pulsecache.springgrpc;
 
-import static org.springframework.beans.factory.BeanFactoryUtils.beanNamesForTypeIncludingAncestors;
-
 import dev.pulsecache.grpc.SizeLimits;
-import java.util.ArrayList;
+import dev.pulsecache.spring.client.FrameworkBeans;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.springframework.beans.factory.annotation.AnnotatedBeanDefinition;
-import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.context.ApplicationContext;
 import org.springframework.util.unit.DataSize;
 
@@ -31,10 +27,7 @@ final class BootDefaults {
    * add an interceptor to a builder or hide a service, and a call on a link would bypass that.
    */
   static boolean checkBeans(ApplicationContext context, String subject, List<Class<?>> types) {
-    var beans = (ConfigurableListableBeanFactory) context.getAutowireCapableBeanFactory();
-    List<String> names = new ArrayList<>();
-    types.forEach(type -> names.addAll(List.of(beanNamesForTypeIncludingAncestors(beans, type))));
-    names.removeIf(name -> beans.containsBeanDefinition(name) && isDefinedByBoot(beans, name));
+    List<String> names = FrameworkBeans.listCustomBeans(context, types);
     if (!names.isEmpty()) {
       logger.warn(
           "{} is not cached, because a cacheable call would bypass the beans {}. Use interceptor"
@@ -43,11 +36,6 @@ final class BootDefaults {
           names);
     }
     return names.isEmpty();
-  }
-
-  private static boolean isDefinedByBoot(ConfigurableListableBeanFactory beans, String name) {
-    return beans.getBeanDefinition(name) instanceof AnnotatedBeanDefinition definition
-        && definition.getMetadata().getClassName().startsWith("org.springframework.boot.grpc.");
   }
 
   static SizeLimits createLimits(DataSize messageSize, DataSize metadataSize) {

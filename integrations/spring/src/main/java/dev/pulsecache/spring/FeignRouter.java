@@ -4,6 +4,7 @@ import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.spring.client.CallSettings;
 import dev.pulsecache.spring.client.ClusterCalls;
 import dev.pulsecache.spring.client.ContentCodings;
+import dev.pulsecache.spring.client.FrameworkBeans;
 import dev.pulsecache.spring.web.SpringHeaders;
 import feign.Capability;
 import feign.Client;
@@ -17,8 +18,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.springframework.context.ApplicationContext;
 import org.springframework.core.PriorityOrdered;
 import org.springframework.http.HttpHeaders;
 
@@ -27,17 +28,28 @@ import org.springframework.http.HttpHeaders;
  * because Feign calls it by reflection.
  */
 public final class FeignRouter implements Capability, PriorityOrdered {
+  private static final String DEFAULT_CLIENT_PATTERN = "feign\\.(DefaultClient|Client\\$\\w+)";
+
   /**
    * Feign's adapters of HTTP libraries, and the load balancer, whose task the cluster takes over.
    */
-  private static final Pattern TRANSPORT_CLASS_NAME =
-      Pattern.compile(
-          "feign\\.(DefaultClient|Client\\$\\w+|(hc5|httpclient|okhttp|http2client)\\.\\w+)"
-              + "|org\\.springframework\\.cloud\\.openfeign\\.loadbalancer\\.\\w+");
+  private static final String ADAPTER_PATTERN =
+      "(feign\\.(hc5|httpclient|okhttp|http2client)|org\\.springframework\\.cloud\\.openfeign\\.loadbalancer)\\.\\w+";
 
+  /** The beans by which an application can make an adapter's library add headers. */
+  private static final String[] CUSTOMIZING_TYPE_NAMES = {
+    "feign.Client",
+    "okhttp3.OkHttpClient",
+    "okhttp3.OkHttpClient$Builder",
+    "org.apache.hc.client5.http.impl.classic.CloseableHttpClient",
+    "org.springframework.cloud.openfeign.clientconfig.HttpClient5FeignConfiguration$HttpClientBuilderCustomizer"
+  };
+
+  private final boolean hasCustomizedLibrary;
   private final ClusterCalls calls;
 
-  FeignRouter(ClusterCalls calls) {
+  FeignRouter(ClusterCalls calls, ApplicationContext context) {
+    this.hasCustomizedLibrary = FrameworkBeans.hasCustomBean(context, CUSTOMIZING_TYPE_NAMES);
     this.calls = calls;
   }
 
@@ -49,9 +61,12 @@ public final class FeignRouter implements Capability, PriorityOrdered {
 
   @Override
   public Client enrich(Client client) {
-    boolean isTransport = TRANSPORT_CLASS_NAME.matcher(client.getClass().getName()).matches();
-    boolean compressesBody =
-        !client.getClass().getName().matches("feign\\.(okhttp|http.?client).*");
+    String className = client.getClass().getName();
+    boolean isTransport =
+        className.matches(DEFAULT_CLIENT_PATTERN)
+            || (className.matches(ADAPTER_PATTERN) && !hasCustomizedLibrary)
+            || calls.isDeclaredTransport(client);
+    boolean compressesBody = !className.matches("feign\\.(okhttp|http.?client).*");
     return (request, options) -> {
       URI uri = findClusterUri(request.url());
       if (uri != null) {

@@ -6,6 +6,7 @@ import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.spring.client.ClusterCalls;
 import dev.pulsecache.spring.client.Credentials;
+import dev.pulsecache.spring.client.FrameworkBeans;
 import dev.pulsecache.spring.client.RestClientRouter;
 import dev.pulsecache.spring.client.WebClientRouter;
 import dev.pulsecache.spring.jdbc.DataSourcePostProcessor;
@@ -43,7 +44,11 @@ import org.springframework.boot.context.properties.EnableConfigurationProperties
 import org.springframework.boot.context.properties.source.InvalidConfigurationPropertyValueException;
 import org.springframework.boot.flyway.autoconfigure.FlywayConfigurationCustomizer;
 import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.boot.http.client.HttpClientSettings;
+import org.springframework.boot.http.client.autoconfigure.ClientHttpRequestFactoryBuilderCustomizer;
+import org.springframework.boot.http.client.autoconfigure.reactive.ClientHttpConnectorBuilderCustomizer;
+import org.springframework.boot.http.client.reactive.ClientHttpConnectorBuilder;
 import org.springframework.boot.restclient.RestClientCustomizer;
 import org.springframework.boot.tomcat.ConfigurableTomcatWebServerFactory;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
@@ -178,8 +183,13 @@ public final class PulseAutoConfiguration {
   /** Precedes the application's customizers, so it finds the factory that Spring Boot has set. */
   @Bean
   @Order(Ordered.HIGHEST_PRECEDENCE)
-  RestClientCustomizer pulseRestClientCustomizer(ClusterCalls calls) {
-    return builder -> RestClientRouter.routeBootFactory(builder, calls);
+  RestClientCustomizer pulseRestClientCustomizer(ClusterCalls calls, ApplicationContext context) {
+    List<Class<?>> types =
+        List.of(
+            ClientHttpRequestFactoryBuilder.class, ClientHttpRequestFactoryBuilderCustomizer.class);
+    return FrameworkBeans.listCustomBeans(context, types).isEmpty()
+        ? builder -> RestClientRouter.routeBootFactory(builder, calls)
+        : builder -> RestClientRouter.routeFinalFactory(builder, calls);
   }
 
   /** Follows the application's customizers, which may have set another factory. */
@@ -230,8 +240,8 @@ public final class PulseAutoConfiguration {
   @ConditionalOnClass(Capability.class)
   static class FeignConfiguration {
     @Bean
-    Capability pulseFeignCapability(ClusterCalls calls) {
-      return new FeignRouter(calls);
+    Capability pulseFeignCapability(ClusterCalls calls, ApplicationContext context) {
+      return new FeignRouter(calls, context);
     }
   }
 
@@ -240,9 +250,16 @@ public final class PulseAutoConfiguration {
   static class WebClientConfiguration {
     /** Follows the customizers of Spring Boot and of the application, which set the connector. */
     @Bean
-    WebClientCustomizer pulseWebClientCustomizer(
-        ClusterCalls calls, ObjectProvider<ClientHttpConnector> connector) {
-      return builder -> WebClientRouter.routeConnector(builder, calls, connector.getObject());
+    WebClientCustomizer pulseWebClientCustomizer(ClusterCalls calls, ApplicationContext context) {
+      List<Class<?>> types =
+          List.of(
+              ClientHttpConnector.class,
+              ClientHttpConnectorBuilder.class,
+              ClientHttpConnectorBuilderCustomizer.class);
+      boolean isCustomized = !FrameworkBeans.listCustomBeans(context, types).isEmpty();
+      return builder ->
+          WebClientRouter.routeConnector(
+              builder, calls, context.getBean(ClientHttpConnector.class), isCustomized);
     }
   }
 

@@ -35,6 +35,11 @@ public final class HttpMessage {
         }
 
         @Override
+        public boolean preservesValues() {
+          return true;
+        }
+
+        @Override
         public boolean isImmutable() {
           return true;
         }

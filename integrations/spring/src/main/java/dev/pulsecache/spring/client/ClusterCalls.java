@@ -1,7 +1,6 @@
 package dev.pulsecache.spring.client;
 
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
@@ -16,11 +15,19 @@ import dev.pulsecache.spring.tracking.TrackingScope;
 import dev.pulsecache.spring.web.SpringHeaders;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,13 +87,20 @@ public final class ClusterCalls {
     return defaultSettings;
   }
 
+  /**
+   * Returns whether {@code pulse.trusted-calls} states that {@code transport} changes no request.
+   */
+  public boolean isDeclaredTransport(Object transport) {
+    return node.codePolicy.trustsMember(transport.getClass().getName() + ".*");
+  }
+
   /** Logs, once for each class, that {@code transport} keeps a call to {@code uri} from a link. */
   public void reportPlainCall(URI uri, Object transport) {
     if (loggedTransports.add(transport.getClass().getName())) {
       logger.warn(
           "A call to the service {} is plain HTTP, which is not tracked and needs that host name to"
-              + " resolve, because its {} may change requests in a way that a link would skip. Use"
-              + " Spring Boot's client properties and an interceptor instead.",
+              + " resolve, because its client may add headers, which a link would skip. Add them in"
+              + " an interceptor instead. If it adds none, add \"{}.*\" to pulse.trusted-calls.",
           uri.getAuthority(),
           transport.getClass().getName());
     }
@@ -102,7 +116,7 @@ public final class ClusterCalls {
     TrackingScope.attributeOperation().recordLinkRequest();
     URI target = uri;
     for (int redirectCount = 0; ; redirectCount++) {
-      HttpMessage response = sendOnce(method, target, headers, body);
+      HttpMessage response = sendOnce(method, target, headers, body, settings.readTimeout());
       target =
           settings.followsRedirects() && isRead(method) && redirectCount < MAX_REDIRECT_COUNT
               ? findRedirectTarget(target, response)
@@ -136,7 +150,12 @@ public final class ClusterCalls {
     }
   }
 
-  private HttpMessage sendOnce(String method, URI uri, HttpHeaders originalHeaders, byte[] body)
+  private HttpMessage sendOnce(
+      String method,
+      URI uri,
+      HttpHeaders originalHeaders,
+      byte[] body,
+      @Nullable Duration readTimeout)
       throws IOException {
     TrackingScope scope = TrackingScope.attributeOperation();
     HttpService service = servicesByName.computeIfAbsent(uri.getAuthority(), HttpService::of);
@@ -150,20 +169,56 @@ public final class ClusterCalls {
     recordBaggage(headers.getFirst(BAGGAGE), scope);
     HttpMessage request =
         ApplicationBridge.createRequest(
-            method, getTarget(uri), SpringHeaders.listEntries(headers), body);
+            method,
+            getTarget(URI.create(uri.toASCIIString())),
+            SpringHeaders.listEntries(headers),
+            body);
+    if (!isRead(method)) {
+      scope.markUncacheable(MissCause.WRITE);
+    }
+    Supplier<HttpMessage> call =
+        () ->
+            isRead(method)
+                ? sendRead(service, request, scope, traceContext)
+                : node.serviceNode
+                    .createClientContext(traceContext)
+                    .call(service.writeEndpoint(), request);
     try {
-      return ThreadState.callTracked(
-          () -> {
-            if (isRead(method)) {
-              return sendRead(service, request, scope, traceContext);
-            }
-            scope.markUncacheable(MissCause.WRITE);
-            WriteContext context = node.serviceNode.createClientContext(traceContext);
-            return context.call(service.writeEndpoint(), request);
-          });
+      return readTimeout == null || readTimeout.toNanos() >= node.getTimeoutNs()
+          ? ThreadState.callTracked(call::get)
+          : callWithTimeout(call, readTimeout, scope);
     } catch (ServiceException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /** Ends only the wait at {@code timeout}. As over plain HTTP, the callee's work continues. */
+  private static HttpMessage callWithTimeout(
+      Supplier<HttpMessage> call, Duration timeout, TrackingScope scope) throws IOException {
+    try {
+      return callUnobserved(
+          () -> {
+            var task = new FutureTask<>(() -> callUnobserved(call::get));
+            Thread.ofVirtual().inheritInheritableThreadLocals(false).start(task);
+            return task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+          });
+    } catch (Exception e) {
+      scope.markUncacheable(MissCause.EXCEPTION);
+      if (e instanceof ExecutionException && e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      } else if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw e instanceof TimeoutException
+          ? new SocketTimeoutException(
+              "no response within the read timeout of " + timeout.toMillis() + " ms")
+          : new IOException(e);
+    }
+  }
+
+  /** The thread and the wait of {@code task} belong to a call, which is tracked as a whole. */
+  private static HttpMessage callUnobserved(Callable<HttpMessage> task) throws Exception {
+    return ThreadState.callWithState(thread -> thread.callUnobserved(task::call));
   }
 
   /** Tracers add baggage from their own context, and the callee may read it. */

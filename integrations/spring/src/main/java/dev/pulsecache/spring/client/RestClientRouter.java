@@ -32,7 +32,9 @@ public record RestClientRouter(
     builder.requestFactory(new RestClientRouter(calls, factory, createLinkFactory(calls, factory)));
   }
 
-  /** Adds the routing again if a customizer has replaced the factory of {@code builder}. */
+  /**
+   * Adds the routing, unless it is there, to a {@code builder} with the application's own factory.
+   */
   public static void routeFinalFactory(RestClient.Builder builder, ClusterCalls calls) {
     ClientHttpRequestFactory factory = getFactory(builder);
     if (!(factory instanceof RestClientRouter)) {
@@ -57,6 +59,7 @@ public record RestClientRouter(
       return inner == null ? null : new BufferingClientHttpRequestFactory(inner);
     }
     return type == SimpleClientHttpRequestFactory.class
+            || calls.isDeclaredTransport(factory)
             || (type == JdkClientHttpRequestFactory.class
                 && Transports.hasStatelessJdkClient(factory))
         ? createLinkFactory(calls, factory)

@@ -3,10 +3,13 @@ package dev.pulsecache.spring.client;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.spring.tracking.ScopedTask;
 import dev.pulsecache.spring.web.SpringHeaders;
+import io.netty.handler.codec.http.cookie.ClientCookieDecoder;
+import io.netty.handler.codec.http.cookie.DefaultCookie;
 import java.io.IOException;
-import java.net.HttpCookie;
 import java.net.URI;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Publisher;
 import org.springframework.core.io.buffer.DataBuffer;
@@ -41,9 +44,16 @@ public record WebClientRouter(
     implements ClientHttpConnector {
   private static final DataBufferFactory BUFFERS = DefaultDataBufferFactory.sharedInstance;
 
-  /** Adds the routing to {@code builder}, whose default is {@code bootConnector}. */
+  /**
+   * Adds the routing to {@code builder}, whose default is {@code bootConnector}.
+   *
+   * @param isCustomized whether beans of the application have configured {@code bootConnector}
+   */
   public static void routeConnector(
-      WebClient.Builder builder, ClusterCalls calls, ClientHttpConnector bootConnector) {
+      WebClient.Builder builder,
+      ClusterCalls calls,
+      ClientHttpConnector bootConnector,
+      boolean isCustomized) {
     ClientHttpConnector connector =
         Transports.readField(builder, "connector") instanceof ClientHttpConnector current
             ? current
@@ -53,9 +63,9 @@ public record WebClientRouter(
     }
     boolean isJdkConnector = connector.getClass() == JdkClientHttpConnector.class;
     boolean isReplaceable =
-        isJdkConnector
-            ? Transports.hasStatelessJdkClient(connector)
-            : connector.equals(bootConnector);
+        (connector.equals(bootConnector) && !isCustomized)
+            || (isJdkConnector && Transports.hasStatelessJdkClient(connector))
+            || calls.isDeclaredTransport(connector);
     CallSettings settings =
         calls.getDefaultSettings().withReadTimeoutOf(connector).withDecompression(!isJdkConnector);
     builder.clientConnector(new WebClientRouter(calls, connector, isReplaceable ? settings : null));
@@ -161,11 +171,14 @@ public record WebClientRouter(
 
     @Override
     protected void applyCookies() {
-      getCookies()
-          .forEach(
-              (_, cookies) ->
-                  cookies.forEach(
-                      cookie -> sentHeaders.add(HttpHeaders.COOKIE, cookie.toString())));
+      String cookies =
+          getCookies().values().stream()
+              .flatMap(List::stream)
+              .map(Object::toString)
+              .collect(Collectors.joining("; "));
+      if (!cookies.isEmpty()) {
+        sentHeaders.add(HttpHeaders.COOKIE, cookies);
+      }
     }
   }
 
@@ -180,9 +193,22 @@ public record WebClientRouter(
 
     private static MultiValueMap<String, ResponseCookie> parseCookies(HttpMessage message) {
       MultiValueMap<String, ResponseCookie> cookies = new LinkedMultiValueMap<>();
-      message.getHeaderValues(HttpHeaders.SET_COOKIE).stream()
-          .flatMap(header -> HttpCookie.parse(header).stream())
-          .forEach(cookie -> cookies.add(cookie.getName(), ResponseCookie.from(cookie).build()));
+      for (String header : message.getHeaderValues(HttpHeaders.SET_COOKIE)) {
+        // Like Reactor Netty, this skips an invalid cookie, whose header remains.
+        if (ClientCookieDecoder.STRICT.decode(header) instanceof DefaultCookie cookie) {
+          cookies.add(
+              cookie.name(),
+              ResponseCookie.fromClientResponse(cookie.name(), cookie.value())
+                  .domain(cookie.domain())
+                  .path(cookie.path())
+                  .maxAge(cookie.maxAge())
+                  .secure(cookie.isSecure())
+                  .httpOnly(cookie.isHttpOnly())
+                  .partitioned(cookie.isPartitioned())
+                  .sameSite(cookie.sameSite() == null ? null : cookie.sameSite().name())
+                  .build());
+        }
+      }
       return cookies;
     }
   }
