@@ -133,6 +133,7 @@ class TransparencyTest {
             "--server.port=0",
             "--server.address=127.0.0.1",
             "--server.compression.enabled=true",
+            "--spring.cloud.circuitbreaker.resilience4j.enabled=false",
             "--spring.main.banner-mode=off",
             "--spring.cloud.openfeign.compression.request.enabled=true",
             "--spring.cloud.openfeign.compression.response.enabled=true",
@@ -203,7 +204,7 @@ class TransparencyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rest-client", "web-client"})
+  @ValueSource(strings = {"rest-client", "http-interface", "web-client"})
   void keepsTraceAndBaggage(String client) {
     assertThat(assertSameCall(client, "/echo", 0))
         .contains("traceparent=continued", "tenant=north");
