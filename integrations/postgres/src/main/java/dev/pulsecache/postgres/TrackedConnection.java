@@ -5,6 +5,7 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.postgres.jdbc.Connections.SqlCloseable;
 import dev.pulsecache.postgres.jdbc.JdbcProxy;
+import dev.pulsecache.postgres.jdbc.PoolSetup;
 import dev.pulsecache.postgres.jdbc.PostgresDriver;
 import dev.pulsecache.postgres.jdbc.PostgresDriver.TransactionState;
 import dev.pulsecache.postgres.jdbc.SqlAction;
@@ -66,6 +67,11 @@ final class TrackedConnection extends JdbcProxy {
   private boolean hasChangedSettings;
   private boolean isInspected;
 
+  /** Whether the open transaction may have begun before this wrapper, with the pool's setup. */
+  private boolean mayHavePoolSetup = true;
+
+  private boolean isDiscarded;
+
   /**
    * Whether a statement may have made a transaction writable that the driver began as read-only.
    */
@@ -104,7 +110,18 @@ final class TrackedConnection extends JdbcProxy {
           commitTransaction();
         }
       }
-      case "rollback" -> mayHaveChangedRoles &= arguments.length > 0;
+      case "rollback" -> {
+        mayHaveChangedRoles &= arguments.length > 0;
+        if (isDiscarded && arguments.length == 0) {
+          return null; // Its failure would hide that of the commit.
+        }
+      }
+      case "close" -> {
+        if (isDiscarded) {
+          closeDiscarded();
+          return null;
+        }
+      }
       case "setSchema" -> recordSettingChange();
       default -> {}
     }
@@ -198,12 +215,30 @@ final class TrackedConnection extends JdbcProxy {
     try {
       return step.run();
     } catch (SQLException | RuntimeException e) {
-      try (SqlCloseable _ = () -> Connections.executeSql(connection, "ROLLBACK")) {
+      try (SqlCloseable _ = this::abortTransaction) {
         throw e instanceof SQLException failure
             ? failure
             : new SQLTransactionRollbackException(
                 "rolled back, because the write barrier failed: " + e.getMessage(), "40000", e);
       }
+    }
+  }
+
+  private void abortTransaction() throws SQLException {
+    if (mayHavePoolSetup
+        && PostgresDriver.getTransactionState(connection) == TransactionState.OPEN) {
+      isDiscarded = true;
+      PoolSetup.discardConnection(connection);
+    } else {
+      Connections.executeSql(connection, "ROLLBACK");
+    }
+  }
+
+  private void closeDiscarded() {
+    try {
+      connection.close();
+    } catch (SQLException _) {
+      // The pool has failed to reset the connection, and so replaces it.
     }
   }
 
@@ -279,6 +314,7 @@ final class TrackedConnection extends JdbcProxy {
   /** Precedes each statement. */
   void beginStatement(StatementKind kind) throws SQLException {
     hasRunCommand |= !kind.isQuery();
+    mayHavePoolSetup = mayHavePoolSetup && !isIdle();
     if (!isInspected) {
       isInspected = true;
       tracker.inspectConnection(connection);

@@ -47,6 +47,15 @@ BEGIN
       ORDER BY refobjid, objid)) AS entries(entry));
 END $$;
 
+-- Shows a query a membership that is granted and revoked between two polls, and a bypass of row
+-- security that no poll has seen yet. The reader may lack the right to read these catalogs.
+CREATE OR REPLACE FUNCTION pulse.hash_roles(reader name) RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL RESTRICTED
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT coalesce(sum((hashoidextended(roleid, member::bigint) >> 32)::int), 0) FROM pg_auth_members)
+    + (SELECT (rolsuper OR rolbypassrls)::int FROM pg_roles WHERE rolname = reader);
+END $$;
+
 -- Identifies one start of one server. A physical copy has the same system identifier.
 CREATE OR REPLACE FUNCTION pulse.get_start_id() RETURNS bigint LANGUAGE sql STABLE
 RETURN hashtextextended(extract(epoch FROM pg_postmaster_start_time())::text, (pg_control_system()).system_identifier);

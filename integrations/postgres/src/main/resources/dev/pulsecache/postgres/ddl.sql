@@ -98,23 +98,24 @@ DECLARE
 BEGIN
   IF current_setting('pulse.is_installing', true) = 'on' THEN
     RETURN;
-  ELSIF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
-    -- Makes track_table wait for this transaction, or waits for it. Raises a serialization failure
-    -- if a table was tracked after the transaction's snapshot.
-    IF pulse.has_transaction_snapshot() OR TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on'
-        OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
-                   WHERE schema_name IS DISTINCT FROM 'pg_temp' AND object_type IS DISTINCT FROM 'index') THEN
+  END IF;
+  -- DROP OWNED revokes privileges and removes roles from policies, but reports neither.
+  is_change := TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
+    SELECT FROM pg_event_trigger_ddl_commands()
+    WHERE pulse.can_affect_queries(command_tag, object_type, classid, objid));
+  IF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
+    IF pulse.has_transaction_snapshot() THEN
+      -- Raises a serialization failure if a table was tracked after the snapshot.
       PERFORM FROM pulse.installation FOR SHARE;
+    ELSIF is_change THEN
+      -- Makes track_table wait for this transaction, or waits for it.
+      PERFORM FROM pulse.installation FOR NO KEY UPDATE;
     END IF;
     IF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
       RETURN;
     END IF;
   END IF;
   PERFORM set_config('pulse.is_installing', 'on', true);
-  -- DROP OWNED revokes privileges and removes roles from policies, but reports neither.
-  is_change := TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
-    SELECT FROM pg_event_trigger_ddl_commands()
-    WHERE pulse.can_affect_queries(command_tag, object_type, classid, objid));
   -- A renamed key column stays one.
   PERFORM pulse.refresh_columns(relation, pulse.list_indexed_columns(relation) || ARRAY(
       SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (objid, objsubid)
@@ -190,7 +191,7 @@ BEGIN
       UNION ALL SELECT 'FUNCTION ' || oid::regprocedure, proowner FROM pg_proc
         WHERE pronamespace = 'pulse'::regnamespace
       UNION ALL SELECT 'TABLE ' || oid::regclass, relowner FROM pg_class
-        WHERE relnamespace = 'pulse'::regnamespace AND relkind IN ('r', 'S')
+        WHERE relnamespace = 'pulse'::regnamespace AND relkind IN ('r', 'S', 'v')
       ) AS objects(name, owner_id) WHERE pg_get_userbyid(owner_id) <> current_user LOOP
     EXECUTE format('ALTER %s OWNER TO CURRENT_USER', command);
   END LOOP;

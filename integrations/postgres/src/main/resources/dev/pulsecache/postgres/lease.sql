@@ -9,8 +9,13 @@ CREATE SEQUENCE IF NOT EXISTS pulse.lease_holder MINVALUE -1;
 
 -- The time of that advance, in milliseconds since 1970.
 CREATE SEQUENCE IF NOT EXISTS pulse.lease_start;
--- Always empty. Its lock orders the advances; any role could hold an advisory lock.
-CREATE UNLOGGED TABLE IF NOT EXISTS pulse.generation_lock ();
+-- Its lock orders the advances. Any role could hold an advisory lock, and ANALYZE would lock a table.
+DO $$
+BEGIN
+  IF to_regclass('pulse.generation_lock') IS NULL THEN
+    CREATE VIEW pulse.generation_lock AS SELECT;
+  END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
@@ -42,7 +47,7 @@ DECLARE
   slack_ms CONSTANT bigint := 500; -- For the interval of the instances' check, and for clock drift.
 BEGIN
   PERFORM pulse.check_service_role();
-  LOCK pulse.generation_lock IN EXCLUSIVE MODE;
+  LOCK pulse.generation_lock IN SHARE UPDATE EXCLUSIVE MODE;
   -- A clock that was set back must not extend the lease without a bound.
   PERFORM setval('pulse.lease_start', pulse.get_clock_ms()) FROM pulse.lease_start
     WHERE last_value > pulse.get_clock_ms();

@@ -1,21 +1,33 @@
 -- Which roles may bind the database and advance its generation.
 
--- The tracked tables, their partitions, and the views that read them.
+CREATE OR REPLACE FUNCTION pulse.has_relation_privilege(role_id oid, relation oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN has_any_column_privilege(role_id, relation, 'SELECT, INSERT, UPDATE') OR has_table_privilege(role_id, relation, 'DELETE, TRUNCATE');
+
+-- The tracked tables, their partitions, and their views. Any role can create a view that it cannot read.
 CREATE OR REPLACE FUNCTION pulse.list_tracked_relations() RETURNS SETOF oid LANGUAGE sql STABLE AS $$
   WITH RECURSIVE dependents(id) AS (
     SELECT relation::oid FROM pulse.tracked_tables
     UNION SELECT dependent FROM dependents, LATERAL (
       SELECT inhrelid FROM pg_inherits WHERE inhparent = id
-      UNION ALL SELECT ev_class FROM pg_depend JOIN pg_rewrite ON pg_rewrite.oid = objid
-        WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)) AS edges(dependent))
+      UNION ALL SELECT ev_class FROM pg_depend JOIN pg_rewrite ON pg_rewrite.oid = objid JOIN pg_class ON pg_class.oid = ev_class
+        WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+          AND pulse.has_relation_privilege(relowner, id)) AS edges(dependent))
   SELECT id FROM dependents
 $$;
 
 CREATE OR REPLACE FUNCTION pulse.has_tracked_privilege(role_id oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT has_sequence_privilege(role_id, 'pulse.generation', 'UPDATE')
     OR has_database_privilege(role_id, current_database(), 'CREATE')
-    OR EXISTS (SELECT FROM pulse.list_tracked_relations() AS id
-      WHERE has_any_column_privilege(role_id, id, 'SELECT, INSERT, UPDATE') OR has_table_privilege(role_id, id, 'DELETE, TRUNCATE'))
+    OR EXISTS (SELECT FROM pulse.list_tracked_relations() AS id WHERE pulse.has_relation_privilege(role_id, id))
+    -- A first migration commits before other sessions see its table.
+    OR NOT EXISTS (SELECT FROM pulse.tracked_tables) AND EXISTS (
+      SELECT FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') AND has_schema_privilege(role_id, oid, 'CREATE'))
+$$;
+
+-- Whether the role was granted a function that runs with such a privilege. PUBLIC has every function by default.
+CREATE OR REPLACE FUNCTION pulse.has_definer_privilege(role_id oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_proc, aclexplode(proacl)
+    WHERE prosecdef AND CASE WHEN grantee = role_id THEN pulse.has_tracked_privilege(proowner) END)
 $$;
 
 -- A wrong cluster or generation stops every tracked commit, so only the role of a service may set them.
@@ -24,11 +36,11 @@ BEGIN
   IF pulse.has_tracked_privilege(quote_ident(session_user)::regrole) THEN
     RETURN;
   ELSIF EXISTS (SELECT FROM pg_roles WHERE CASE WHEN pg_has_role(session_user, oid, 'MEMBER')
-      THEN pulse.has_tracked_privilege(oid) END) THEN
+      THEN pulse.has_tracked_privilege(oid) OR pulse.has_definer_privilege(oid) END) THEN
     RETURN;
-  -- This transaction has dropped or untracked the last table.
-  ELSIF NOT EXISTS (SELECT FROM pulse.tracked_tables) AND EXISTS (SELECT FROM pg_locks
-      WHERE (pid, relation, mode) = (pg_backend_pid(), 'pulse.tracked_tables'::regclass, 'RowExclusiveLock')) THEN
+  -- This session has changed tracked rows in another way, such as by a trigger or a cascade.
+  ELSIF EXISTS (SELECT FROM pulse.tracked_tables, pulse.list_relations(relation) AS id
+      WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0) THEN
     RETURN;
   END IF;
   RAISE EXCEPTION 'role % has no privilege on a table that Pulse Cache tracks', session_user

@@ -8,12 +8,12 @@ BEGIN
   END IF;
 END $$;
 
--- Changes with the server, the attachment, the schema and the settings.
+-- Changes with the server, the attachment, the schema, the roles and the settings.
 CREATE OR REPLACE FUNCTION pulse.hash_session(installation pulse.installation) RETURNS bigint
 LANGUAGE sql STABLE
 RETURN hash_array_extended(pulse.list_settings(), hash_array_extended(current_schemas(false),
   hashfloat8extended(date_part('epoch', pg_postmaster_start_time()),
-    hashtextextended(installation.schema_version::text, coalesce(installation.cluster_id, 0)))));
+    hashtextextended(installation.schema_version::text, coalesce(installation.cluster_id, 0) # pulse.hash_roles(current_user)))));
 
 CREATE OR REPLACE FUNCTION pulse.has_temporary_objects() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -147,10 +147,13 @@ final class CatalogChangeTest extends TrackerTestBase {
   @CsvSource({
     "true, GRANT table_owner TO reader",
     "false, GRANT table_owner TO reader",
+    "true, ALTER ROLE reader BYPASSRLS",
+    "false, ALTER ROLE reader SUPERUSER",
     "true, GRANT table_owner TO reader; " + REVOKE
   })
   void queryChecksMemberships(boolean isFirstQuery, String changeSql) throws Exception {
     cacheCount(); // The first use of the database changes the session.
+    executeSql(connection, "SET ROLE reader");
     var queries = new InternalQueries(connection, 0);
     Session session = Session.fetch(queries);
     String sql =
@@ -159,7 +162,9 @@ final class CatalogChangeTest extends TrackerTestBase {
             : queries.addTransactionCheck(COUNT_SQL, session);
     queries.execute(sql, List.of(), List.of());
 
-    executeSql(connection, changeSql);
+    try (Connection admin = server.openConnection()) {
+      executeSql(admin, changeSql);
+    }
 
     assertThatThrownBy(() -> queries.execute(sql, List.of(), List.of()))
         .isInstanceOf(UncacheableException.class);

@@ -3,19 +3,23 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.util.Credentials;
 import dev.pulsecache.postgres.jdbc.Connections;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** The tracker keeps the role, schema and credentials that a pool gives its connections. */
 final class PoolSetupTest extends TrackerTestBase {
@@ -73,6 +77,55 @@ final class PoolSetupTest extends TrackerTestBase {
     tenantPool.setupSql = "BEGIN; SET LOCAL ROLE tenant; SET LOCAL search_path = tenant";
     try (var tenantTracker = PostgresTracker.createForTrustedPool(tenantPool, POOL_SETTINGS)) {
       assertUsesTenant(tenantTracker);
+    }
+  }
+
+  @Test
+  void failedBarrierOfWrappedConnectionKeepsSetup() throws SQLException {
+    var closedTracker = new PostgresTracker(pool);
+    closedTracker.close();
+    Connection session =
+        closedTracker.wrapConnection(pool.getConnection(), cluster.getInstance(WRITER), () -> null);
+    try (session) {
+      executeSql(session, "INSERT INTO prices VALUES (1)");
+      assertThatThrownBy(session::commit).isInstanceOf(SQLTransactionRollbackException.class);
+      session.rollback();
+    }
+
+    assertUsesTenant(pooledTracker);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, SELECT 1",
+    "true, SELECT 1 / 0",
+    "false, SELECT 1",
+    "false, INSERT INTO prices VALUES (1)"
+  })
+  void failureKeepsSetupOfPoolBeneathAnotherDataSource(boolean isQuery, String sql)
+      throws SQLException {
+    var wrapper =
+        new PGSimpleDataSource() {
+          @Override
+          public Connection getConnection() throws SQLException {
+            return pool.getConnection();
+          }
+        };
+    SqlFunction<String> failure =
+        session -> {
+          throw new SQLException("not found: " + executeSql(session, sql));
+        };
+    try (var wrapperTracker = PostgresTracker.createForTrustedPool(wrapper, POOL_SETTINGS)) {
+      Throwable thrown =
+          isQuery
+              ? cluster.evaluate(
+                  WRITER,
+                  context -> catchThrowable(() -> wrapperTracker.runQuery(context, failure)))
+              : catchThrowable(
+                  () -> wrapperTracker.runTransaction(cluster.getInstance(WRITER), failure));
+      assertThat(thrown).message().containsAnyOf("not found", "division by zero");
+
+      assertUsesTenant(wrapperTracker);
     }
   }
 

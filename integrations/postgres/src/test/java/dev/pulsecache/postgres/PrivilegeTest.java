@@ -28,6 +28,7 @@ final class PrivilegeTest extends TrackerTestBase {
         DROP ROLE IF EXISTS viewer, staff; CREATE ROLE staff; CREATE ROLE viewer LOGIN NOINHERIT IN ROLE staff;
         CREATE VIEW offers AS TABLE prices; CREATE VIEW best_offers AS TABLE offers;
         GRANT USAGE ON SCHEMA public TO PUBLIC;
+        CREATE FUNCTION set_prices() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'UPDATE prices SET cents = 5';
         CREATE VIEW unrelated AS SELECT 1; GRANT SELECT ON unrelated TO PUBLIC
         """);
     viewer = DriverManager.getConnection(server.getUrl().replace("user=postgres", "user=viewer"));
@@ -40,8 +41,9 @@ final class PrivilegeTest extends TrackerTestBase {
         "renew_lease(-1, pulse.get_generation(), pulse.get_generation() + 1)",
         "bind_cluster((SELECT cluster_id FROM pulse.binding), 86400000)"
       })
-  void refusesRoleWithoutPrivileges(String call) {
+  void refusesRoleWithoutPrivileges(String call) throws SQLException {
     cacheQuery(createPriceQuery(1));
+    executeSql(viewer, "CREATE TEMP VIEW own_prices AS TABLE prices");
 
     assertThatThrownBy(() -> executeSql(viewer, "SELECT pulse." + call))
         .hasMessageContainingAll("role viewer has no privilege", "GRANT UPDATE ON SEQUENCE");
@@ -56,7 +58,8 @@ final class PrivilegeTest extends TrackerTestBase {
         "DELETE ON prices TO viewer",
         "SELECT ON best_offers TO viewer",
         "SELECT ON prices TO staff",
-        "UPDATE ON SEQUENCE pulse.generation TO viewer"
+        "UPDATE ON SEQUENCE pulse.generation TO viewer",
+        "EXECUTE ON FUNCTION set_prices TO viewer"
       })
   void acceptsRoleOfService(String privilege) throws SQLException {
     commitSql("GRANT " + privilege);
@@ -74,5 +77,37 @@ final class PrivilegeTest extends TrackerTestBase {
 
     assertFresh(createPriceQuery(1), "100", "SET LOCAL lock_timeout = '5s';" + UPDATE, "5");
     waitUntil(() -> Generation.fetch(connection).number() > number);
+  }
+
+  @Test
+  void indirectWriterBindsDatabase() throws SQLException {
+    var database = StoreCopyTest.createDatabase(connection, "unbound");
+    try (Connection admin = database.getConnection()) {
+      executeSql(
+          admin,
+          "CREATE FUNCTION set_prices() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'UPDATE prices SET cents = 5'");
+      database.setUser("viewer");
+      try (var writer = new PostgresTracker(database)) {
+        writer.runTransaction(
+            cluster.getInstance(WRITER), session -> executeSql(session, "SELECT set_prices()"));
+      }
+      assertThat(executeSql(admin, "SELECT cents FROM prices")).isEqualTo("5");
+    }
+  }
+
+  @Test
+  void acceptsRoleThatCanCreateTheFirstTable() throws SQLException {
+    commitSql("SELECT pulse.untrack_table('prices'); GRANT CREATE ON SCHEMA public TO viewer");
+
+    assertThat(executeSql(viewer, "SELECT pulse.advance_generation(0, 0) > 0")).isEqualTo("t");
+  }
+
+  @Test
+  void cachesForRoleThatCannotReadMemberships() throws Exception {
+    commitSql("GRANT SELECT ON prices TO viewer; REVOKE SELECT ON pg_auth_members FROM PUBLIC");
+    try (AutoCloseable _ =
+        () -> executeSql(connection, "GRANT SELECT ON pg_auth_members TO PUBLIC")) {
+      assertFresh(createPriceQuery(1).withSetup("SET ROLE viewer"), "100", UPDATE, "5");
+    }
   }
 }

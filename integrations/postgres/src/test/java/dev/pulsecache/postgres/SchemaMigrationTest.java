@@ -331,6 +331,20 @@ final class SchemaMigrationTest extends TrackerTestBase {
   }
 
   @Test
+  void overlappingMigrationsTrackTheFirstTables() throws SQLException {
+    commitSql("SELECT pulse.untrack_table('prices')");
+    try (Connection other = server.openConnection()) {
+      executeSql(other, "BEGIN; CREATE TABLE shops (id int)");
+      executeSql(
+          connection,
+          "SET lock_timeout = '10s'; CREATE TABLE stock (id int); SELECT pulse.track_table('stock')");
+      executeSql(other, "SELECT pulse.track_table('shops'); COMMIT");
+    }
+
+    assertThat(executeSql(connection, "SELECT count(*) FROM pulse.tracked_tables")).isEqualTo("2");
+  }
+
+  @Test
   void overlappingTrackCallsKeepBothKeyColumns() throws Exception {
     commitSql("ALTER TABLE prices ADD brand text");
     try (var executor = Executors.newSingleThreadExecutor()) {

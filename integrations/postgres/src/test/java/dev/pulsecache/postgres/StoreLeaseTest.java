@@ -101,6 +101,15 @@ final class StoreLeaseTest extends TrackerTestBase {
   }
 
   @Test
+  void renewsLeaseWhileTransactionAnalyzesTheDatabase() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN; ANALYZE");
+    long number = Generation.fetch(connection).number();
+
+    waitUntil(() -> Generation.fetch(connection).number() > number + 1);
+  }
+
+  @Test
   void renewsLeaseWhileThePoolIsExhausted() throws SQLException {
     try (var pool = new HikariDataSource();
         var reader = new PostgresTracker(pool)) {

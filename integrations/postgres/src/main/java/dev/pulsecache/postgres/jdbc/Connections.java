@@ -92,14 +92,26 @@ public final class Connections {
         connection,
         /* isAutoCommit= */ false,
         _ -> {
-          T result = function.apply(connection);
-          if (isAutoCommit && !PoolSetup.tryCommitSetup(connection)) {
-            throw new SQLException(
-                "rolled back, because a query changed rows in a transaction that the data source began; use runTransaction",
-                "25001");
+          try (SqlCloseable _ = () -> endJoinedTransaction(connection, isAutoCommit)) {
+            return function.apply(connection);
           }
-          return result;
         });
+  }
+
+  /** A rollback could undo the setup of a pool beneath the data source. */
+  private static void endJoinedTransaction(Connection connection, boolean isAutoCommit)
+      throws SQLException {
+    TransactionState state = PostgresDriver.getTransactionState(connection);
+    if (state == TransactionState.IDLE
+        || (isAutoCommit
+            && state == TransactionState.OPEN
+            && PoolSetup.tryCommitSetup(connection))) {
+      return;
+    }
+    PoolSetup.discardConnection(connection);
+    throw new SQLException(
+        "closed the connection, because a transaction that the data source began cannot commit; make the pool commit its setup, and change rows only in runTransaction",
+        "08003");
   }
 
   /** Sets the mode, rolls back what {@code function} leaves open, and restores the mode. */

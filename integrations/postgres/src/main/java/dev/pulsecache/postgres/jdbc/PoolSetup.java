@@ -34,6 +34,14 @@ public final class PoolSetup {
     return true;
   }
 
+  /**
+   * Ends a transaction that may hold the setup, and must not commit. It closes the driver's
+   * connection, so that the pool replaces it.
+   */
+  public static void discardConnection(Connection connection) throws SQLException {
+    getDriverConnection(connection).close();
+  }
+
   /** Throws if the open transaction of {@code connection} has changes. */
   static void checkUnchanged(Connection connection) throws SQLException {
     if (hasChanges(connection)) {

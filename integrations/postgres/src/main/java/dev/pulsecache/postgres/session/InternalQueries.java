@@ -69,9 +69,9 @@ public final class InternalQueries {
     return addOffset(
         query,
         "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL OR "
-            + Session.MEMBERSHIP_HASH_SQL
+            + Session.ROLE_HASH_SQL
             + " <> "
-            + session.membershipHash()
+            + session.roleHash()
             + " THEN "
             + formatCheck(session, "NULL")
             + " END");
@@ -79,10 +79,8 @@ public final class InternalQueries {
 
   private String formatCheck(Session session, String installation) {
     return "pulse.check_session('"
-        + (session.hash() ^ session.membershipHash())
-        + "'::bigint # "
-        + Session.MEMBERSHIP_HASH_SQL
-        + ", "
+        + session.hash()
+        + "', "
         + isAutoCommit
         + ", "
         + installation

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint changes with the meaning of statements
  * @param hash the argument of {@code pulse.check_session}
- * @param membershipHash shows a query a membership that is granted and revoked between two polls
+ * @param roleHash the result of {@code pulse.hash_roles}
  * @param settings the values of the settings on which a result can depend
  * @param changedSettings the names of the settings that differ from their defaults
  * @param defaults "NAME=VALUE" for each setting
@@ -31,7 +32,7 @@ public record Session(
     StoreLease.State lease,
     long fingerprint,
     long hash,
-    long membershipHash,
+    long roleHash,
     String loginRole,
     String settings,
     List<String> changedSettings,
@@ -44,8 +45,7 @@ public record Session(
   /** The version of the schema {@code pulse} that this release installs, and needs to cache. */
   public static final int SCHEMA_VERSION = 7;
 
-  static final String MEMBERSHIP_HASH_SQL =
-      "(SELECT coalesce(pg_catalog.sum((pg_catalog.hashoidextended(roleid, member::bigint) >> 32)::int), 0) FROM pg_catalog.pg_auth_members)";
+  static final String ROLE_HASH_SQL = "pulse.hash_roles(current_user)";
 
   /** It reads {@code pg_locks} only if the database has a prepared transaction. */
   private static final String PREPARED_IDS_SQL =
@@ -78,18 +78,22 @@ public record Session(
 
   /** Fetches it without an error in the server's log if the schema is missing. */
   public static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
+    var hasRoleHash = new AtomicBoolean(); // Version 6 lacks it.
     queries.execute(
-        "SELECT WHERE to_regproc('pulse.get_lease') IS NULL",
+        "SELECT to_regproc('pulse.get_lease') IS NULL, to_regproc('pulse.hash_roles') IS NOT NULL",
         List.of(),
         List.of(
-            _ -> {
-              throw new UncacheableException(UnsavedReason.DATABASE_DETACHED, INSTALLATION_HINT);
+            row -> {
+              if (row.getBoolean(1)) {
+                throw new UncacheableException(UnsavedReason.DATABASE_DETACHED, INSTALLATION_HINT);
+              }
+              hasRoleHash.set(row.getBoolean(2));
             }));
     List<Session> sessions = new ArrayList<>();
     queries.execute(
         "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
-            + MEMBERSHIP_HASH_SQL
-            + " AS membership_hash, "
+            + (hasRoleHash.get() ? ROLE_HASH_SQL : "0")
+            + " AS role_hash, "
             + PREPARED_IDS_SQL
             + " AS prepared_ids, pulse.get_version(), "
             + "lower(current_setting('pulse.trust_policy_role_changes', true)) IN ('on', 'true', 'yes', '1') AS trusts_policy_roles, "
@@ -138,7 +142,7 @@ public record Session(
         new StoreLease.State(row.getLong("lease_holder"), row.getLong("lease_remaining_ms")),
         row.getLong("fingerprint"),
         row.getLong("session_hash"),
-        row.getLong("membership_hash"),
+        row.getLong("role_hash"),
         row.getString("session_user"),
         row.getString("list_settings"),
         List.of((String[]) row.getArray("changed_settings").getArray()),
