@@ -6,3 +6,4 @@
 - **Fix:** Write handlers run under the code checks, in every cache mode. Anything outside the allowlist counts as an effect, except clocks and random numbers. Answering 504 after any failure of a started handler was simpler, but would leave no write that is safe to retry.
 - **Test:** `WriteOutcomeTest.failureAfterUndeclaredUseOfOutsideSystemIsPartial`
 - **Cost:** A write handler that uses an unlisted library or a mutable shared field fails with 504, where it had 503 or 500. Writes pay for the checks. A declared member is trusted to have no effect: a second policy without declarations would restore every hook that `SolePolicy` removes from reads.
+- **Still open:** A model tester of the fix got 503 after an effect through a `@PulseConstant` object, and after an assignment to a shared field, which has no hook outside Spring (`WriteOutcomeTest.failureAfterUseOfDeclaredObjectIsPartial`).

@@ -20,11 +20,17 @@ public final class DeploymentId {
     return id;
   }
 
-  /** Throws if an outdated name could lead a process of {@code config} to another deployment. */
+  /**
+   * Returns whether an outdated name could lead a process of {@code config} to another deployment.
+   */
+  public static boolean isRequired(ClusterConfig config) {
+    return config.store().shardCount() == 0
+        && config.services().values().stream().anyMatch(DeploymentId::isFoundByName);
+  }
+
+  /** Throws if {@code config} lacks an id that it requires. */
   static void checkIdentified(ClusterConfig config) {
-    if (config.stateDirectoryId().isEmpty()
-        && config.store().shardCount() == 0
-        && config.services().values().stream().anyMatch(DeploymentId::isFoundByName)) {
+    if (config.stateDirectoryId().isEmpty() && isRequired(config)) {
       throw new InvalidInputException(
           ("cluster %s has no store and finds instances by name, so an outdated record could lead to"
                   + " another deployment. Set %s to a name that only this deployment's processes"

@@ -36,6 +36,15 @@ class ClusterFileTest {
         .isEqualTo(LeaseSettings.VERSION_1_DEFAULT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16s, 1000", "20s, 1250", "60s, 3750"})
+  void acceptsALongLeaseAlone(String duration, long expectedLinkTimeoutMs) {
+    String text = "services: {stock: }\nlease: {duration: %s}".formatted(duration);
+
+    assertThat(ClusterFile.parse(text).getConfig().lease().linkTimeoutNs())
+        .isEqualTo(expectedLinkTimeoutMs * 1_000_000);
+  }
+
   @Test
   void reportsEveryErrorInLineOrder() {
     String text =

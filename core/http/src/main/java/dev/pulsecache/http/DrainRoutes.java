@@ -62,7 +62,7 @@ public final class DrainRoutes {
 
   /** Returns the requests that {@code node} has answered since its start. */
   public static long countRequests(ServiceNode node) {
-    long requestCount = 0;
+    long requestCount = node.getPlainRequests().getStartedCount();
     for (HostedEndpoint endpoint : node.getEndpoints()) {
       requestCount += endpoint.getCounters().getHitCount();
       for (Status status : Status.values()) {
@@ -74,6 +74,12 @@ public final class DrainRoutes {
 
   public static CompletableFuture<Report> fetchReport(AdminClient client, Address address) {
     return client.getJson(address, PATH, Report.class);
+  }
+
+  /** A process without an answer, such as one of a release without the route, is not drained. */
+  public static CompletableFuture<Boolean> isDrained(AdminClient client, Address address) {
+    return fetchReport(client, address)
+        .handle((report, _) -> report != null && report.stage() != Stage.SERVING);
   }
 
   public static CompletableFuture<Report> requestStage(

@@ -27,13 +27,18 @@ public record LeaseSettings(
 
   private static final long MIN_RETENTION_NS = 30_000_000_000L;
 
-  /** Scales the default's times to {@code durationNs}, up to those of a lease of 4 s. */
+  /**
+   * Scales the default's times to {@code durationNs}, up to those of a lease of 4 s. Above 16 s,
+   * the link timeout grows again, because it must cover the drift.
+   */
   public static LeaseSettings forDuration(long durationNs) {
     double factor = (double) durationNs / DEFAULT.leaseDurationNs;
+    long linkTimeoutNs =
+        Math.min(VERSION_1_DEFAULT.linkTimeoutNs, Math.round(factor * DEFAULT.linkTimeoutNs));
     return new LeaseSettings(
         durationNs,
         Math.min(VERSION_1_DEFAULT.leaseIntervalNs, Math.round(factor * DEFAULT.leaseIntervalNs)),
-        Math.min(VERSION_1_DEFAULT.linkTimeoutNs, Math.round(factor * DEFAULT.linkTimeoutNs)),
+        Math.max(linkTimeoutNs, durationNs / 16),
         Math.min(VERSION_1_DEFAULT.clockIntervalNs, durationNs),
         DEFAULT.maxClockDrift);
   }

@@ -2,11 +2,11 @@ package dev.pulsecache.runtime;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.manager.CacheManager;
-import dev.pulsecache.runtime.handler.Admission;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.transport.Transport;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,8 @@ public final class Cordon {
   private final Transport transport;
   private final CacheManager manager;
   private final InboundLinks inboundLinks;
-  private final Admission admission;
+  private final BooleanSupplier idleCheck;
+  private final long requestTimeoutNs;
   private final Listener listener;
   private final Runnable returnListener;
   private volatile Stage stage = Stage.SERVING;
@@ -50,13 +51,15 @@ public final class Cordon {
       Transport transport,
       CacheManager manager,
       InboundLinks inboundLinks,
-      Admission admission,
+      BooleanSupplier idleCheck,
+      long requestTimeoutNs,
       Listener listener,
       Runnable returnListener) {
     this.transport = transport;
     this.manager = manager;
     this.inboundLinks = inboundLinks;
-    this.admission = admission;
+    this.idleCheck = idleCheck;
+    this.requestTimeoutNs = requestTimeoutNs;
     this.listener = listener;
     this.returnListener = returnListener;
   }
@@ -128,11 +131,16 @@ public final class Cordon {
       if (release.isDone()) {
         stage = Stage.EMPTY;
       }
-    } else if ((inboundLinks.isEmpty() && admission.getRunningHandlerCount() == 0)
-        || nowNs - migrationStartNs >= Drain.MIGRATION_TIMEOUT_NS) {
+    } else if (isMigrationFinished(nowNs - migrationStartNs)) {
       var started = new CompletableFuture<Boolean>();
       release = started;
       manager.clear(_ -> true, () -> started.complete(true));
     }
+  }
+
+  private boolean isMigrationFinished(long elapsedNs) {
+    return idleCheck.getAsBoolean()
+        ? inboundLinks.isEmpty() || elapsedNs >= Drain.MIGRATION_TIMEOUT_NS
+        : elapsedNs >= Drain.MIGRATION_TIMEOUT_NS + requestTimeoutNs;
   }
 }

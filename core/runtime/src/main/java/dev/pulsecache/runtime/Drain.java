@@ -2,9 +2,9 @@ package dev.pulsecache.runtime;
 
 import dev.pulsecache.protocol.manager.CacheManager;
 import dev.pulsecache.protocol.manager.Manager;
-import dev.pulsecache.runtime.handler.Admission;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The steps of a stop that fails no request and keeps the callers' results. Event loop only. */
 final class Drain {
@@ -27,7 +27,7 @@ final class Drain {
 
   private final CacheManager manager;
   private final InboundLinks inboundLinks;
-  private final Admission admission;
+  private final BooleanSupplier idleCheck;
   private final long startNs;
   private final long migrationTimeoutNs;
   private final long requestTimeoutNs;
@@ -37,13 +37,13 @@ final class Drain {
   Drain(
       CacheManager manager,
       InboundLinks inboundLinks,
-      Admission admission,
+      BooleanSupplier idleCheck,
       long startNs,
       long usedNs,
       long requestTimeoutNs) {
     this.manager = manager;
     this.inboundLinks = inboundLinks;
-    this.admission = admission;
+    this.idleCheck = idleCheck;
     this.startNs = startNs;
     this.migrationTimeoutNs = MIGRATION_TIMEOUT_NS - usedNs;
     this.requestTimeoutNs = requestTimeoutNs;
@@ -60,7 +60,7 @@ final class Drain {
       migrationEndNs = nowNs;
       manager.drain(() -> state = State.FINISHING_REQUESTS);
     }
-    boolean isIdle = hasNoCallers && admission.getRunningHandlerCount() == 0;
+    boolean isIdle = hasNoCallers && idleCheck.getAsBoolean();
     if (state == State.FINISHING_REQUESTS && isIdle) {
       state = State.RETIRING_LINKS;
       manager.retireStoreLinks(() -> state = State.FINISHED);

@@ -95,6 +95,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final HandlerServices services;
   private final InboundLinks inboundLinks;
   private final Cordon cordon;
+  private final PlainRequests plainRequests = new PlainRequests();
   private final IoLoop.Timer tickTimer;
   private final List<IoLoop.Timer> metricTimers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isReady = new AtomicBoolean(true);
@@ -138,7 +139,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
             transport,
             manager,
             inboundLinks,
-            dispatcher.getAdmission(),
+            this::isIdle,
+            config.requestTimeout().toNanos(),
             this::listen,
             readiness::beginJoin);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
@@ -441,6 +443,14 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     return membership.getShutdownNotice();
   }
 
+  public PlainRequests getPlainRequests() {
+    return plainRequests;
+  }
+
+  private boolean isIdle() {
+    return dispatcher.getAdmission().getRunningHandlerCount() == 0 && plainRequests.areFinished();
+  }
+
   public Cordon getCordon() {
     return cordon;
   }
@@ -473,7 +483,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         new Drain(
             manager,
             inboundLinks,
-            dispatcher.getAdmission(),
+            this::isIdle,
             clock.getMonotonicNs(),
             usedNs,
             config.requestTimeout().toNanos());

@@ -3,6 +3,7 @@ package dev.pulsecache.runtime;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,7 @@ class CordonTest {
     Cordon cordon = cluster.getNode("front-0").getCordon();
 
     cordon.evictCallers();
-    Thread.sleep(500);
+    Thread.sleep(Duration.ofNanos(Drain.MIGRATION_TIMEOUT_NS).plusSeconds(1));
     assertThat(cordon.getStage()).isEqualTo(Cordon.Stage.MIGRATING);
 
     result.complete(7);

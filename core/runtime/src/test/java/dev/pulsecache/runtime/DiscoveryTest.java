@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does with the lists of a provider that knows ids, zones and readiness. */
 class DiscoveryTest {
@@ -114,6 +115,16 @@ class DiscoveryTest {
     publishMembers("front", createMember("front-0", "west", State.TERMINATING));
 
     assertThat(notice).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only the name identifies a pod", withExceptions = AssertionError.class)
+  void terminationOfAPredecessorIsNoShutdownNotice() {
+    var notice = cluster.getNode("front-0").getShutdownNotice();
+
+    publishMembers("front", new Member("front-0", "127.9.9.9", "west", State.TERMINATING));
+
+    assertThat(notice).isNotDone();
   }
 
   private Member createMember(String id, String zone, State state) {

@@ -8,6 +8,7 @@ import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
@@ -16,6 +17,7 @@ import dev.pulsecache.transport.IoLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -103,6 +105,34 @@ class OverloadTest {
     isLeafSlow.set(false);
 
     assertThat(TestCluster.decodeResponse(FRONT, response)).isEqualTo(keys.size());
+  }
+
+  @Test
+  void heldCallTimesOut() {
+    cluster.addRead(
+        FRONT,
+        (context, _) -> {
+          IntStream.range(0, 4096)
+              .forEach(
+                  key -> {
+                    var _ = context.callAsync(LEAF, key);
+                  });
+          try {
+            return context.callAsync(LEAF, -1, Duration.ofMillis(100)).join();
+          } catch (ServiceException e) {
+            return 7;
+          }
+        });
+    var release = new CompletableFuture<Integer>();
+    cluster.addRead(LEAF, (_, _) -> release.join());
+    cluster.start("front-0", "leaf-0");
+
+    try {
+      var response = cluster.invoke(FRONT, 0).orTimeout(30, TimeUnit.SECONDS);
+      assertThat(TestCluster.decodeResponse(FRONT, response)).isEqualTo(7);
+    } finally {
+      release.complete(0);
+    }
   }
 
   @Test

@@ -65,6 +65,19 @@ class RoutingTest {
   }
 
   @Test
+  void callsInstancesThatHaveReturnedSinceTheLastCall() throws Exception {
+    cluster.start("front-0", "leaf-0", "leaf-1", "leaf-2", "leaf-3");
+    List<List<String>> pairs = List.of(List.of("leaf-0", "leaf-1"), List.of("leaf-2", "leaf-3"));
+    for (int round = 0; round < 20; round++) {
+      List<String> pair = pairs.get(round % 2);
+      pair.forEach(cluster::stop);
+      Thread.sleep(300); // Longer than the probe interval.
+      readNewKeys(40);
+      cluster.start(pair.toArray(String[]::new));
+    }
+  }
+
+  @Test
   void readsAvoidPausedInstanceUntilItResumes() {
     cluster.start("front-0", "leaf-0", "leaf-1");
     waitUntilRoutedTo("leaf-1");

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.ForbiddenException;
 import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.PulseConstant;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.WriteContext;
@@ -16,9 +17,12 @@ import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteOutcomeTest {
   @AutoClose private final TestCluster cluster = new TestCluster();
@@ -80,6 +85,11 @@ class WriteOutcomeTest {
         (context, value) -> {
           long timeMs = Instant.now().toEpochMilli() + System.currentTimeMillis();
           String payment = UUID.randomUUID() + " " + timeMs + ThreadLocalRandom.current().nextInt();
+          payment +=
+              new Random().nextInt(2)
+                  + " "
+                  + new SecureRandom().nextInt(2)
+                  + Clock.systemUTC().millis();
           if (value > 0) {
             Files.writeString(Path.of(file), payment);
           }
@@ -90,6 +100,23 @@ class WriteOutcomeTest {
       assertThat(cluster.getStatus(FRONT_WRITE, 0)).isEqualTo(Status.UNAVAILABLE);
       assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
     }
+  }
+
+  @PulseConstant private static final StringBuilder PAYMENTS = new StringBuilder();
+
+  @Test
+  @ExpectedToFail(
+      value = "A declaration for reads also hides a write handler's effect",
+      withExceptions = AssertionError.class)
+  void failureAfterUseOfDeclaredObjectIsPartial() {
+    cluster.checkHandlers();
+    startCluster(
+        (context, value) -> {
+          PAYMENTS.append(value.intValue());
+          return context.call(MIDDLE, value);
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
   }
 
   @Test

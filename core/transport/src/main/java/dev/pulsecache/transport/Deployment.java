@@ -1,6 +1,8 @@
 package dev.pulsecache.transport;
 
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.DeploymentId;
+import dev.pulsecache.protocol.ClusterVersion;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +37,7 @@ public final class Deployment {
 
   private volatile ReplicaAddresses replicas = new ReplicaAddresses(Map.of());
   private volatile String clusterName = "";
+  private volatile boolean requiresId;
 
   /** Applies the replica addresses of a new or changed cluster file. */
   public void updateConfig(ClusterConfig config) {
@@ -42,6 +45,17 @@ public final class Deployment {
     var _ = newReplicas.refreshNames();
     clusterName = config.name();
     replicas = newReplicas;
+    requiresId = !config.stateDirectoryId().isEmpty() && DeploymentId.isRequired(config);
+  }
+
+  /**
+   * Returns whether {@code callee} would have a {@link DeploymentId} in this deployment, but has
+   * none.
+   */
+  boolean lacksRequiredId(Handshake callee) {
+    return requiresId
+        && callee.stateDirectoryId().isEmpty()
+        && callee.wireVersion() >= ClusterVersion.V3.getWireVersion();
   }
 
   /** Returns an empty string if there is no cluster file. */

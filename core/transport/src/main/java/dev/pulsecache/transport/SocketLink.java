@@ -156,7 +156,8 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
       checkIdentity("instance id", peer.instanceId(), expectedPeerId);
     }
     if (!StateDirectoryId.areCompatible(
-        peer.stateDirectoryId(), transport.getHandshake().stateDirectoryId())) {
+            peer.stateDirectoryId(), transport.getHandshake().stateDirectoryId())
+        || (!isInbound() && transport.getDeployment().lacksRequiredId(peer))) {
       throw new WireFormatException(
           "the peer belongs to another state directory or has another " + DeploymentId.VARIABLE);
     }

@@ -216,6 +216,10 @@ final class SocketTransport implements Transport {
     return identityLookup;
   }
 
+  Deployment getDeployment() {
+    return channelFactory.getDeployment();
+  }
+
   Handshake getHandshake() {
     return handshake;
   }

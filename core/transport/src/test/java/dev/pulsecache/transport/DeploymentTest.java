@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.protocol.Frame;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -169,6 +173,31 @@ class DeploymentTest {
             });
 
     assertThat(takeNext(takeNext(callee.acceptedLinks).frames)).isEqualTo(SAMPLE);
+  }
+
+  @Test
+  void callsNoInstanceWithoutAnIdIfItsOwnDeploymentRequiresOne(@TempDir Path directory)
+      throws Exception {
+    Path file = directory.resolve("cluster.yaml");
+    Files.writeString(
+        file,
+        """
+        name: shop
+        store: {shards: 0}
+        security: {allow_plaintext: true}
+        services: {cart: {instances: [{id: cart-0, link: 'cart.invalid:1', admin: '127.0.0.1:2'}]}}
+        """);
+    Files.writeString(StateDirectoryId.getFile(file), "production");
+    var factory = ChannelFactory.create(ClusterFile.read(file).getConfig(), ChannelCustomizer.NONE);
+    var caller = new TestProcess(factory, "cart-0");
+    var sibling = new TestProcess(factory, "cart-1");
+    var foreign = new TestProcess(ChannelFactory.LOOPBACK, "cart-1");
+    processes.addAll(List.of(caller, sibling, foreign));
+
+    assertLinked(caller, sibling);
+    assertThat(takeNext(caller.connect(foreign.address, null, SAMPLE).closeReasons))
+        .contains("PULSE_DEPLOYMENT_ID");
+    assertThat(foreign.acceptedLinks).allMatch(link -> link.frames.isEmpty());
   }
 
   /** Returns once {@code instance} has a link to a replica of {@code store}. */

@@ -1,5 +1,6 @@
 package com.acme.shop;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +17,10 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.DevelopmentCertificates;
 import dev.pulsecache.transport.EpollLoop;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
@@ -26,13 +29,19 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,10 +49,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,14 +67,27 @@ class Http2ProxyTest {
   private static final Product LARGE_PRODUCT =
       Product.newBuilder().setImage(ByteString.copyFrom(new byte[2 << 20])).build();
 
+  private static final Product REFUSED_PRODUCT =
+      Product.newBuilder().setImage(ByteString.copyFromUtf8("refused")).build();
+
   private static TlsConfig files;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
   private final AtomicInteger cancelledCount = new AtomicInteger();
 
+  private Consumer<NettyServerBuilder> serverCustomizer = _ -> {};
+  private UnaryOperator<Integer> portMapper = port -> port;
+  private Http2Server proxyServer;
+  private Address proxyAddress;
+
   private final class EchoService extends CatalogGrpc.CatalogImplBase {
     @Override
     public void putProduct(Product product, StreamObserver<Product> observer) {
+      if (product.equals(REFUSED_PRODUCT)) {
+        observer.onError(
+            Status.INVALID_ARGUMENT.withDescription("x".repeat(1 << 20)).asException());
+        return;
+      }
       observer.onNext(product);
       observer.onCompleted();
     }
@@ -135,6 +161,117 @@ class Http2ProxyTest {
   }
 
   @Test
+  void callsDoNotWaitForStreamsAtTheServersLimit() throws Exception {
+    serverCustomizer = builder -> builder.maxConcurrentCallsPerConnection(2);
+    ManagedChannel channel = startPlaintextProxy();
+    for (int index = 1; index <= 5; index++) {
+      assertThat(CatalogGrpc.newBlockingV2Stub(channel).echoProducts().read())
+          .isEqualTo(LARGE_PRODUCT);
+      assertThat(putEmptyProduct(channel, 20)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void largeStatusFailsNoOtherClient() throws Exception {
+    ManagedChannel channel = startPlaintextProxy();
+    ManagedChannel otherChannel = connect(proxyAddress, InsecureChannelCredentials.create());
+    var stream = CatalogGrpc.newBlockingV2Stub(otherChannel).echoProducts();
+    assertThat(stream.read()).isEqualTo(LARGE_PRODUCT);
+
+    assertThatThrownBy(
+            () ->
+                CatalogGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(20, SECONDS)
+                    .putProduct(REFUSED_PRODUCT))
+        .hasMessageStartingWith("INTERNAL");
+
+    stream.write(LARGE_PRODUCT);
+    assertThat(stream.read()).isEqualTo(LARGE_PRODUCT);
+  }
+
+  @Test
+  void metadataAboveTheServersLimitIsNoOutage() throws Exception {
+    ManagedChannel channel = startPlaintextProxy();
+    assertThat(putEmptyProduct(channel, 20)).isEqualTo(Status.Code.OK);
+    var metadata = new Metadata();
+    metadata.put(Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER), "x".repeat(20_000));
+
+    assertThat(
+            putEmptyProduct(
+                ClientInterceptors.intercept(
+                    channel, MetadataUtils.newAttachHeadersInterceptor(metadata)),
+                20))
+        .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void leavesAConnectionThatHasFallenSilent() throws Exception {
+    var balancer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    resources.push(balancer);
+    portMapper =
+        port -> {
+          Thread.startVirtualThread(() -> relayAllButFirstConnection(balancer, port));
+          return balancer.getLocalPort();
+        };
+    ManagedChannel channel = startPlaintextProxy();
+
+    assertThat(putEmptyProduct(channel, 3)).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    StoreCluster.waitUntil(() -> putEmptyProduct(channel, 3) == Status.Code.OK);
+  }
+
+  private static void relayAllButFirstConnection(ServerSocket balancer, int port) {
+    try (var _ = balancer.accept();
+        Socket client = balancer.accept();
+        var server = new Socket(balancer.getInetAddress(), port);
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var _ = executor.submit(() -> server.getInputStream().transferTo(client.getOutputStream()));
+      client.getInputStream().transferTo(server.getOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @RepeatedTest(5)
+  void drainKeepsTheStreamsOfABusyConnection() throws Exception {
+    ManagedChannel channel = startPlaintextProxy();
+    var stream = CatalogGrpc.newBlockingV2Stub(channel).echoProducts();
+    assertThat(stream.read()).isEqualTo(LARGE_PRODUCT);
+    var answeredCount = new AtomicInteger();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < 32; index++) {
+        executor.execute(
+            () -> {
+              while (putEmptyProduct(channel, 20) == Status.Code.OK) {
+                answeredCount.incrementAndGet();
+              }
+            });
+      }
+      StoreCluster.waitUntil(() -> answeredCount.get() > 500);
+      var _ = proxyServer.drain();
+    }
+
+    stream.write(LARGE_PRODUCT);
+    assertThat(stream.read()).isEqualTo(LARGE_PRODUCT);
+  }
+
+  private ManagedChannel startPlaintextProxy() throws IOException {
+    proxyAddress =
+        startProxy(ChannelFactory.LOOPBACK, InsecureServerCredentials.create(), new StreamBudget());
+    return connect(proxyAddress, InsecureChannelCredentials.create());
+  }
+
+  private static Status.Code putEmptyProduct(Channel channel, int timeoutS) {
+    try {
+      CatalogGrpc.newBlockingStub(channel)
+          .withDeadlineAfter(timeoutS, SECONDS)
+          .putProduct(Product.getDefaultInstance());
+      return Status.Code.OK;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode();
+    }
+  }
+
+  @Test
   void requiresMutualTlsInBothDirections() throws Exception {
     Address proxy = startProxy(createFactory("require"), createServerTls(), new StreamBudget());
     assertThat(echoProduct(proxy, createClientTls().build())).isEqualTo(LARGE_PRODUCT);
@@ -185,26 +322,29 @@ class Http2ProxyTest {
   private Address startProxy(
       ChannelFactory factory, ServerCredentials credentials, StreamBudget budget)
       throws IOException {
-    Server server =
-        NettyServerBuilder.forAddress(Address.ofLoopback(0).toSocketAddress(), credentials)
-            .addService(new EchoService())
-            .build()
-            .start();
+    var builder =
+        NettyServerBuilder.forAddress(Address.ofLoopback(0).toSocketAddress(), credentials);
+    serverCustomizer.accept(builder);
+    Server server = builder.addService(new EchoService()).build().start();
     resources.push(server::shutdownNow);
     var loop = new EpollLoop("proxy");
     resources.push(loop);
     var client =
         new Http2Client(
-            loop, factory, budget, Address.ofLoopback(server.getPort()).toSocketAddress());
+            loop,
+            factory,
+            budget,
+            Address.ofLoopback(portMapper.apply(server.getPort())).toSocketAddress());
     Address address = TestCluster.allocateAddress();
-    resources.push(
+    proxyServer =
         new Http2Server(
             loop,
             factory,
             budget,
             address.toSocketAddress(),
             call -> call.forward(client),
-            () -> {}));
+            () -> {});
+    resources.push(proxyServer);
     return address;
   }
 

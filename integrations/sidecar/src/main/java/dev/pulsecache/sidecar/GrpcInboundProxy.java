@@ -173,7 +173,11 @@ final class GrpcInboundProxy {
 
     @Override
     public void bypassCache() {
-      GrpcCalls.forwardCall(call, application.connection);
+      if (!call.isClosed()) {
+        node.getPlainRequests().startRequest();
+        call.setCloseListener(node.getPlainRequests()::finishRequest);
+        GrpcCalls.forwardCall(call, application.connection);
+      }
     }
   }
 }

@@ -4,7 +4,6 @@ import com.sun.security.auth.module.UnixSystem;
 import dev.pulsecache.http.server.ProblemException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Set;
 
 /**
  * Authenticates a proxy request that has no context token by the owner of its socket, since the
@@ -22,7 +21,7 @@ final class ProxyUsers {
   }
 
   /**
-   * Throws unless the client runs as the sidecar's user, or as the one that listens for the
+   * Throws unless the client runs as the sidecar's user, or as the one that last listened for the
    * application. While none listens, {@code permitsStartingApplication} accepts every user, since
    * each could also take the port.
    */
@@ -43,9 +42,8 @@ final class ProxyUsers {
     if (userId == sidecarUserId) {
       return true;
     }
-    Set<Long> applicationUserIds = sockets.listListenerUserIds();
-    return applicationUserIds.isEmpty()
-        ? permitsStartingApplication
-        : applicationUserIds.contains(userId);
+    // An application that stops closes its listener before its requests have finished.
+    return (sockets.listListenerUserIds().isEmpty() && permitsStartingApplication)
+        || sockets.getLastListenerUserIds().contains(userId);
   }
 }

@@ -46,6 +46,7 @@ final class SocketTable implements AutoCloseable {
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(32 * 1024).order(ByteOrder.nativeOrder());
   private byte family = AF_INET;
+  private Set<Long> lastListenerUserIds = Set.of();
 
   SocketTable(InetSocketAddress address) throws IOException {
     this.address = address;
@@ -56,9 +57,17 @@ final class SocketTable implements AutoCloseable {
     Set<Long> userIds = queryFamily();
     if (userIds.isEmpty()) {
       family = family == AF_INET ? AF_INET6 : AF_INET;
-      return queryFamily();
+      userIds = queryFamily();
+    }
+    if (!userIds.isEmpty()) {
+      lastListenerUserIds = userIds;
     }
     return userIds;
+  }
+
+  /** Returns the last result of {@link #listListenerUserIds} that was not empty. */
+  Set<Long> getLastListenerUserIds() {
+    return lastListenerUserIds;
   }
 
   /** Returns the owner of the client's end of an IPv4 connection, or null if it is closed. */

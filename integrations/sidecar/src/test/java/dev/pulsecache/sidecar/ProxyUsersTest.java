@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import dev.pulsecache.transport.DevelopmentCertificates;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +45,30 @@ class ProxyUsersTest extends SidecarTestBase {
       sidecar.application.stop(0);
       assertThat(putAsUser(sidecar, 65534, ROW_TARGET, "2")).isEqualTo("403");
       assertThat(putAsUser(sidecar, 65534, "/version/2", "2")).isEqualTo("200");
+
+      Process listener = listenAsUser(65534, sidecar.application.getAddress().getPort());
+      try {
+        assertThat(putAsUser(sidecar, 65534, ROW_TARGET, "3")).isEqualTo("200");
+      } finally {
+        listener.destroy();
+        listener.waitFor();
+      }
+      // A graceful stop closes the listener first.
+      assertThat(putAsUser(sidecar, 65534, ROW_TARGET, "4")).isEqualTo("200");
+      assertThat(putAsUser(sidecar, 65533, ROW_TARGET, "5")).isEqualTo("403");
     }
+  }
+
+  private static Process listenAsUser(int userId, int port) throws IOException {
+    String script =
+        "require('net').createServer().listen(%d, '127.0.0.1', () => console.log('listening'))"
+            .formatted(port);
+    Process process =
+        new ProcessBuilder("setpriv", "--reuid", String.valueOf(userId), "node", "-e", script)
+            .directory(new File("/"))
+            .start();
+    assertThat(process.inputReader().readLine()).isEqualTo("listening");
+    return process;
   }
 
   private static String putAsUser(TestSidecar sidecar, int userId, String target, String value)

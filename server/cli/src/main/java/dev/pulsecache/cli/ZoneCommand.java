@@ -244,10 +244,10 @@ final class ZoneCommand {
 
     private static CompletableFuture<Boolean> checkServing(
         AdminClient client, ProcessConfig process) {
-      // A process of a release without the route cannot have been drained.
-      return DrainRoutes.fetchReport(client, process.adminAddress())
-          .handle((report, _) -> report == null || report.stage() == Stage.SERVING)
-          .thenCombine(client.isReady(process.adminAddress()), Boolean::logicalAnd);
+      return DrainRoutes.isDrained(client, process.adminAddress())
+          .thenCombine(
+              client.isReady(process.adminAddress()),
+              (isDrained, isReady) -> isReady && !isDrained);
     }
 
     private void waitUntilIdle(AdminClient client, List<ProcessConfig> gateways)

@@ -35,6 +35,8 @@ class ZoneDrainTest {
             .noneMatch(process -> process.has("service") && process.get("ready").asBoolean());
         assertThat(pulse.runCommand("zone", "drain", "b").errorOutput())
             .contains("shard 0 would stop");
+        assertThat(pulse.runCommand("stop", "store-0-2").errorOutput())
+            .contains("shard 0 would stop");
         assertThat(pulse.getOutput("zone", "undrain", "a")).contains("Zone a serves again");
       } finally {
         rotation.unlock();

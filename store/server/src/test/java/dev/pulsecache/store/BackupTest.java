@@ -245,10 +245,12 @@ final class BackupTest {
 
   /** A restore must log its marker before it may delete a row, so the row limit exempts it. */
   private static long getBytesWithoutMarker(StoreNode leader) {
-    byte[] key = ShardLayout.createRestoreRow(null).key();
+    KeyValue restoreRow = ShardLayout.createRestoreRow(null);
     var marker = new RowTable();
-    marker.setRow(
-        new KeyValue(key, requireNonNull(leader.getLeaderTerm()).getRows().getValue(key)));
+    for (byte[] key : List.of(restoreRow.key(), ShardLayout.createRestoredRow(restoreRow).key())) {
+      marker.setRow(
+          new KeyValue(key, requireNonNull(leader.getLeaderTerm()).getRows().getValue(key)));
+    }
     return leader.getUsage().rowBytes() - marker.getHeapBytes();
   }
 

@@ -118,6 +118,21 @@ final class RestoreTest extends StoreScenario {
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }
 
+  /** So it is after the loss of shard 0's disks during a restore. */
+  @Test
+  void keepsAMarkerWhoseCommitShardZeroDoesNotHave() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    restoreBackup(WRITER, writeBackup("backup"), Map.of());
+    List<ShardClient> shards = cluster.listShardClients(WRITER);
+    var marker = new WriteOperation.Put(ShardLayout.createRestoreRow(1L));
+    assertThat(shards.getLast().commitAsync(List.of(marker)).join()).isTrue();
+
+    Restore.removeLeftoverMarker(shards, 1);
+
+    assertThatThrownBy(() -> getRows(READER, KEYS)).hasMessageContaining("being restored");
+  }
+
   @Test
   void interruptedRestoreServesNothingUntilItIsRepeated() throws Exception {
     startCluster(2);

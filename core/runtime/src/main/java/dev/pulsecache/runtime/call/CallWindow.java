@@ -1,8 +1,9 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.manager.Outcome;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,30 @@ final class CallWindow {
   private static final int MAX_CALL_COUNT = 4096;
   private static final int MAX_REQUEST_BYTES = 4 << 20;
 
+  /** Times a call out until it is dispatched. */
+  private record HeldCall(Call<?> call, Set<Call<?>> heldCalls) implements DeadlineList.Operation {
+    @Override
+    public long getDeadlineNs() {
+      return call.getDeadlineNs();
+    }
+
+    @Override
+    public boolean isDone() {
+      return !heldCalls.contains(call);
+    }
+
+    @Override
+    public void complete(Outcome outcome) {
+      if (!isDone()) {
+        call.complete(outcome);
+      }
+    }
+  }
+
   private int callCount;
   private long requestBytes;
   private long heapBytes;
-  private @Nullable Queue<Call<?>> heldCalls;
+  private @Nullable SequencedSet<Call<?>> heldCalls;
 
   /** Prevents recursion when a call completes as it is dispatched. */
   private boolean isReleasing;
@@ -33,9 +54,10 @@ final class CallWindow {
       call.scope.caller.dispatch(call);
     } else {
       if (heldCalls == null) {
-        heldCalls = new ArrayDeque<>();
+        heldCalls = new LinkedHashSet<>();
       }
       heldCalls.add(call);
+      call.scope.caller.deadlines.add(new HeldCall(call, heldCalls));
     }
   }
 
@@ -46,14 +68,16 @@ final class CallWindow {
    */
   void removeCall(Call<?> completed, @Nullable Outcome refusal) {
     heapBytes -= completed.getRequestHeapBytes();
-    callCount--;
-    requestBytes -= completed.key.getArgument().length;
+    if (heldCalls == null || !heldCalls.remove(completed)) {
+      callCount--;
+      requestBytes -= completed.key.getArgument().length;
+    }
     if (heldCalls == null || isReleasing) {
       return;
     }
     isReleasing = true;
     while (!heldCalls.isEmpty() && (refusal != null || isOpen())) {
-      Call<?> call = heldCalls.remove();
+      Call<?> call = heldCalls.removeFirst();
       occupy(call);
       if (refusal == null) {
         call.scope.caller.dispatch(call);

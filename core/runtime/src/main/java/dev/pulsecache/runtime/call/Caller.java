@@ -64,7 +64,7 @@ public final class Caller {
 
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
   private final ExternalReadTracker externalReads = new ExternalReadTracker(this);
-  private final DeadlineList deadlines = new DeadlineList();
+  final DeadlineList deadlines = new DeadlineList();
   private final CancellationMonitor cancellations = new CancellationMonitor();
   private final Coalescer<Call<?>> coalescer;
   private final RandomGenerator random;

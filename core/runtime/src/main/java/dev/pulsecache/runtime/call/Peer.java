@@ -206,6 +206,13 @@ public final class Peer {
     return false;
   }
 
+  /**
+   * Returns whether the peer counts as down only by a failure that is older than a probe interval.
+   */
+  public boolean isFailureOutdated() {
+    return isDown && !isImpaired() && caller.clock.getMonotonicNs() >= nextProbeNs;
+  }
+
   /** Returns whether the peer or its zone has failed, unlike one that is merely overloaded. */
   public boolean isSilent() {
     return isZoneImpaired() || (connection != null && connection.isSilent());

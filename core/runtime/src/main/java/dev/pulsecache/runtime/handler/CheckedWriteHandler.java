@@ -19,7 +19,7 @@ public final class CheckedWriteHandler<Q, R> implements Handler<HandlerContext, 
       Pattern.compile(
           "java\\.(time\\.\\w+\\.now|lang\\.System\\.(currentTimeMillis|nanoTime)|util\\.Date\\.new"
               + "|util\\.UUID\\.randomUUID|lang\\.Math\\.random"
-              + "|util\\.concurrent\\.ThreadLocalRandom\\.\\w+)");
+              + "|(time\\.Clock|util\\.Random|security\\.SecureRandom|util\\.concurrent\\.ThreadLocalRandom)\\.\\w+)");
 
   private final CodePolicy policy;
   private final Handler<? super HandlerContext, Q, R> delegate;

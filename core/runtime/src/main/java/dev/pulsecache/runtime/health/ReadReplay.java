@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.health;
 
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.call.Failures;
 import java.util.ArrayDeque;
@@ -180,7 +181,9 @@ final class ReadReplay {
           if (Failures.isShed(outcome.status(), outcome.body())) {
             // Above the latency limit, tick counts the read as late.
             stepShedCount += read.latencyNs < latencyLimitNs ? 1 : 0;
-          } else if (!Failures.isAnswer(outcome.status())) {
+          } else if (!Failures.isAnswer(outcome.status())
+              // The source has encoded the request, perhaps with another version of its type.
+              && outcome.status() != Status.INVALID_REQUEST) {
             stepFailedCount++;
           }
         });

@@ -219,14 +219,26 @@ final class ServiceRouter implements Router {
         index = findBestInstance(lastPeer, true);
       }
       if (index == KeyRing.NO_INSTANCE) {
-        unhealthyAttemptCount++;
-        index = findBestInstance(members.size() > 1 ? lastPeer : null, false);
+        index = findUnhealthyInstance();
       } else if (lastPeer == null) {
         index = spillIfBusy(index);
         selector.recordCall(index);
       }
       lastPeer = index == KeyRing.NO_INSTANCE ? null : members.get(index);
       return lastPeer;
+    }
+
+    /** Only calls cause probes, so an instance may have returned long ago. */
+    private int findUnhealthyInstance() {
+      int index =
+          selector.findInstance(
+              routingHash,
+              other -> isEligible(members.get(other)) && members.get(other).isFailureOutdated());
+      if (index != KeyRing.NO_INSTANCE) {
+        return index;
+      }
+      unhealthyAttemptCount++;
+      return findBestInstance(members.size() > 1 ? lastPeer : null, false);
     }
 
     private int spillIfBusy(int index) {

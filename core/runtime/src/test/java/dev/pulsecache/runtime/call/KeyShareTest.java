@@ -6,8 +6,10 @@ import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.Outcome;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyShareTest {
   private static final int KEY_COUNT = 1000;
@@ -41,6 +43,24 @@ class KeyShareTest {
     }
 
     assertThat(countKeys()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each copy is compared with one original, so chance makes a third late",
+      withExceptions = AssertionError.class)
+  void returningInstanceGetsKeysIfItsLatencyVariesLikeThatOfOthers() {
+    share.beginWarmUp();
+    var random = new Random(1);
+    while (clock.nowNs < 60_000_000_000L && !share.containsAllKeys()) {
+      long originalLatencyNs = random.nextLong(200_000_000);
+      var _ =
+          LongStream.range(0, KEY_COUNT)
+              .anyMatch(key -> share.tryStartCopy(key, originalLatencyNs, clock.nowNs));
+      clock.nowNs += random.nextLong(200_000_000);
+      share.finishCopy(ANSWER);
+    }
+    assertThat(countKeys()).isEqualTo(KEY_COUNT);
   }
 
   @Test

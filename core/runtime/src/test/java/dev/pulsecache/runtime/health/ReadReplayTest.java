@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source gets 1,000 reads a second, and is so overloaded that 60% of its misses are late. */
 class ReadReplayTest implements Clock {
@@ -25,12 +26,14 @@ class ReadReplayTest implements Clock {
 
   private final Queue<RunningRead> runningReads = new ArrayDeque<>();
   private long nowMs;
+  private long sourceReadIntervalMs = 1;
   private int readCount;
   private int maxRunningCount;
 
   @ParameterizedTest
   @CsvSource({
     "OK, 0, 0, true",
+    "INVALID_REQUEST, 100, 0, true",
     "OVERLOADED, 20, 0, false",
     "OVERLOADED, 20, 30, true",
     "UNAVAILABLE, 30, 0, false",
@@ -70,6 +73,18 @@ class ReadReplayTest implements Clock {
     assertThat(nowMs).isGreaterThan(60_000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A replay never falls below 100 reads a second",
+      withExceptions = AssertionError.class)
+  void replaysNoFasterThanAQuietSource() {
+    sourceReadIntervalMs = 200;
+
+    var _ = runReplay(ANSWER, 0, 0, 0, 10_000);
+
+    assertThat(readCount).isLessThanOrEqualTo((int) (nowMs / sourceReadIntervalMs) + 1);
+  }
+
   /** Returns whether the replay completes within {@code durationMs}. */
   private boolean runReplay(
       Outcome failure,
@@ -99,8 +114,9 @@ class ReadReplayTest implements Clock {
   }
 
   private ReadSampler.Sample takeSample(int failedPercent) {
+    long count = nowMs / sourceReadIntervalMs;
     return new ReadSampler.Sample(
-        getMonotonicNs(), nowMs, nowMs / 2, nowMs * 3 / 10, nowMs * failedPercent / 100, READS);
+        getMonotonicNs(), count, count / 2, count * 3 / 10, count * failedPercent / 100, READS);
   }
 
   private static Outcome createOutcome(Status status) {

@@ -5,24 +5,32 @@ import dev.pulsecache.transport.IoLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2GoAwayFrame;
+import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Opens streams to one address, on as many connections as they need. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class Http2Client {
-  /**
-   * The least limit that RFC 9113 recommends to servers. The streams of many clients share these
-   * connections, and a call above a server's limit would wait for streams that may never end.
-   */
+  /** The least limit that RFC 9113 recommends to servers. */
   private static final int MAX_STREAMS_PER_CONNECTION = 100;
+
+  /**
+   * A connection that receives nothing for this long after a call gets no further call. A slow call
+   * thus costs one connection, whereas servers close a connection with frequent PINGs.
+   */
+  private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final IoLoop loop;
   private final ChannelFactory factory;
@@ -47,9 +55,10 @@ public final class Http2Client {
       failed.accept(new IOException("the sidecar is stopping"));
       return;
     }
+    connections.forEach(Connection::retireIfSilent);
     connections.stream()
         .filter(connection -> !connection.isRetired)
-        .filter(connection -> connection.streamCount < MAX_STREAMS_PER_CONNECTION)
+        .filter(connection -> connection.streamCount < connection.maxStreamCount)
         .findFirst()
         .orElseGet(Connection::new)
         .openStream(handler, opened, failed);
@@ -71,23 +80,59 @@ public final class Http2Client {
     private int streamCount;
     private boolean isRetired;
 
+    /**
+     * A call above the server's limit would wait for other clients' streams, which may never end.
+     */
+    private long maxStreamCount = MAX_STREAMS_PER_CONNECTION;
+
+    /** When the first stream since the last received byte was opened. */
+    private OptionalLong silenceStartNs = OptionalLong.empty();
+
     Connection() {
       connections.add(this);
       loop.execute(() -> connecting.channel().closeFuture().addListener(_ -> handleClose()));
     }
 
     private void addHandlers(Channel channel) {
+      channel
+          .pipeline()
+          .addLast(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object bytes) {
+                  silenceStartNs = OptionalLong.empty();
+                  context.fireChannelRead(bytes);
+                }
+              });
       Http2Pipeline.addHandlers(
           channel,
           Http2FrameCodecBuilder.forClient().encoderEnforceMaxConcurrentStreams(true),
           budget,
           new ChannelInboundHandlerAdapter(),
           this::retire,
-          this::retire);
+          this::handleFrame);
+    }
+
+    private void handleFrame(Object frame) {
+      if (frame instanceof Http2GoAwayFrame) {
+        retire();
+      } else if (frame instanceof Http2SettingsFrame update
+          && update.settings().maxConcurrentStreams() != null) {
+        maxStreamCount =
+            Math.clamp(update.settings().maxConcurrentStreams(), 1, MAX_STREAMS_PER_CONNECTION);
+      }
+    }
+
+    void retireIfSilent() {
+      if (silenceStartNs.isPresent()
+          && System.nanoTime() - silenceStartNs.getAsLong() > SILENCE_TIMEOUT_NS) {
+        retire();
+      }
     }
 
     void openStream(ChannelHandler handler, Consumer<Channel> opened, Consumer<Throwable> failed) {
       streamCount++;
+      silenceStartNs = OptionalLong.of(silenceStartNs.orElseGet(System::nanoTime));
       Consumer<Throwable> failure =
           cause -> {
             retire();

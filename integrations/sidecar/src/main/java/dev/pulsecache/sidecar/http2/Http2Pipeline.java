@@ -7,12 +7,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,32 +32,43 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
   private static final int CONNECTION_WINDOW_BYTES = MAX_STREAM_COUNT * STREAM_WINDOW_BYTES;
 
   /** Above the defaults of gRPC's libraries, so that those refuse metadata themselves. */
-  private static final int MAX_METADATA_BYTES = 64 << 10;
+  private static final int MAX_REQUEST_METADATA_BYTES = 64 << 10;
+
+  /**
+   * Larger metadata end the connection, which has the calls of many clients. A status message may
+   * quote a request of 4 MiB, with three bytes for each.
+   */
+  private static final int MAX_RESPONSE_METADATA_BYTES = 16 << 20;
 
   /** Each cancellation is a reset, and Netty's default permits only 200 in 30 seconds. */
   private static final int MAX_RESETS_PER_SECOND = 20_000;
 
   private final Runnable failureListener;
-  private final Runnable goAwayListener;
+  private final Consumer<Object> frameListener;
 
-  private Http2Pipeline(Runnable failureListener, Runnable goAwayListener) {
+  private Http2Pipeline(Runnable failureListener, Consumer<Object> frameListener) {
     this.failureListener = failureListener;
-    this.goAwayListener = goAwayListener;
+    this.frameListener = frameListener;
   }
 
-  /** Closing {@code channel} afterwards sends GOAWAY, and waits for its streams. */
+  /**
+   * Closing {@code channel} afterwards sends GOAWAY, and waits for its streams.
+   *
+   * @param frameListener gets the frames that belong to no stream
+   */
   static void addHandlers(
       Channel channel,
       Http2FrameCodecBuilder codec,
       StreamBudget budget,
       ChannelHandler streamInitializer,
       Runnable failureListener,
-      Runnable goAwayListener) {
+      Consumer<Object> frameListener) {
     var settings =
         new Http2Settings()
             .initialWindowSize(STREAM_WINDOW_BYTES)
             .maxConcurrentStreams(MAX_STREAM_COUNT)
-            .maxHeaderListSize(MAX_METADATA_BYTES);
+            .maxHeaderListSize(
+                codec.isServer() ? MAX_REQUEST_METADATA_BYTES : MAX_RESPONSE_METADATA_BYTES);
     channel.attr(BUDGET).set(budget);
     channel
         .pipeline()
@@ -74,7 +85,7 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
                 .build(),
             budget.createHandler(),
             new Http2MultiplexHandler(streamInitializer),
-            new Http2Pipeline(failureListener, goAwayListener));
+            new Http2Pipeline(failureListener, frameListener));
   }
 
   /** Closes the socket without waiting for its streams. */
@@ -99,9 +110,7 @@ final class Http2Pipeline extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) {
-    if (frame instanceof Http2GoAwayFrame) {
-      goAwayListener.run();
-    }
+    frameListener.accept(frame);
     ReferenceCountUtil.release(frame);
   }
 

@@ -8,7 +8,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2PingFrame;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -23,6 +27,8 @@ import java.util.function.Consumer;
 public final class Http2Server implements AutoCloseable {
   /** A stream may never end by itself. */
   private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long PING_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** Covers the TLS handshake. */
   private static final long PREFACE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
@@ -96,7 +102,26 @@ public final class Http2Server implements AutoCloseable {
         streamBudget,
         streamInitializer,
         failureListener,
-        () -> {});
+        frame -> {
+          if (isDraining && frame instanceof Http2PingFrame ping && ping.ack()) {
+            connection.close();
+          }
+        });
+  }
+
+  /**
+   * Excludes no stream, because calls may be on their way. The client has sent all of them when it
+   * acknowledges the PING (RFC 9113, section 6.8).
+   */
+  private void drainConnection(Channel connection) {
+    if (connection.pipeline().get(PrefaceHandler.class) != null) {
+      connection.close();
+      return;
+    }
+    connection.write(
+        new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR).setExtraStreamIds(Integer.MAX_VALUE));
+    connection.writeAndFlush(new DefaultHttp2PingFrame(0));
+    var _ = loop.schedule(connection::close, PING_TIMEOUT_NS);
   }
 
   private void addConnection(Channel connection) {
@@ -127,7 +152,7 @@ public final class Http2Server implements AutoCloseable {
         () -> {
           ChannelFactory.stopListening(serverChannel);
           isDraining = true;
-          List.copyOf(connections).forEach(Channel::close);
+          List.copyOf(connections).forEach(this::drainConnection);
           checkDrained();
         });
     return loop.completeOnTimeout(drained, false, DRAIN_TIMEOUT_NS);

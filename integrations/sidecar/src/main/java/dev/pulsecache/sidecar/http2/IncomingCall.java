@@ -167,7 +167,7 @@ public final class IncomingCall extends StreamHandler {
     serverStream = opened;
     List<Http2StreamFrame> frames = List.copyOf(queuedFrames);
     queuedFrames.clear();
-    opened.write(frames.getFirst()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    requireNonNull(responseRelay).writeRequestHeaders(opened, frames.getFirst());
     for (Http2StreamFrame frame : frames.subList(1, frames.size())) {
       requireNonNull(responseRelay).relayFrame(opened, frame);
     }

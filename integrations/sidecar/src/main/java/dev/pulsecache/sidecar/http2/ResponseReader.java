@@ -5,7 +5,6 @@ import dev.pulsecache.bridge.GrpcMessages.Fields;
 import dev.pulsecache.http.server.ByteBudget;
 import dev.pulsecache.runtime.integration.ApplicationDownException;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
@@ -41,9 +40,7 @@ public final class ResponseReader extends StreamHandler {
     client.openStream(
         reader,
         stream -> {
-          stream
-              .write(new DefaultHttp2HeadersFrame(headers))
-              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+          reader.writeRequestHeaders(stream, new DefaultHttp2HeadersFrame(headers));
           stream.writeAndFlush(
               new DefaultHttp2DataFrame(
                   Unpooled.wrappedBuffer(requestBody), /* endStream= */ true));

@@ -3,6 +3,7 @@ package dev.pulsecache.sidecar.http2;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2ResetFrame;
@@ -58,6 +60,19 @@ abstract class StreamHandler extends ChannelInboundHandlerAdapter {
       Http2Pipeline.abortConnection(stream.parent());
     }
     stream.close();
+  }
+
+  /** Starts a call on {@code stream}. Metadata above the server's limit fail only that call. */
+  final void writeRequestHeaders(Channel stream, Http2StreamFrame headers) {
+    stream
+        .write(headers)
+        .addListener(
+            write -> {
+              if (write.cause() instanceof Http2Exception.HeaderListSizeException) {
+                resetCode = Http2Error.ENHANCE_YOUR_CALM.code();
+              }
+            })
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   /**

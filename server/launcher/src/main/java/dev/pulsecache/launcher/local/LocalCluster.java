@@ -16,6 +16,7 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.http.DrainRoutes;
 import dev.pulsecache.launcher.ProcessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -323,7 +325,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** See {@link ShardMajority#checkStop}. */
   public void checkStop(Collection<String> ids) throws IOException, InterruptedException {
-    ShardMajority.checkStop(config, ids, collectReadyPeerIds(ids)::contains);
+    List<String> stoppingIds = addDrainedPeerIds(ids);
+    ShardMajority.checkStop(config, stoppingIds, collectReadyPeerIds(stoppingIds)::contains);
+  }
+
+  /** Adds the drained replicas of the shards of {@code ids}, which may be killed at any time. */
+  List<String> addDrainedPeerIds(Collection<String> ids) {
+    Stream<String> drainedIds =
+        config.store().shards().stream()
+            .map(ShardConfig::replicas)
+            .filter(replicas -> replicas.stream().anyMatch(replica -> ids.contains(replica.id())))
+            .flatMap(List::stream)
+            .filter(
+                replica -> DrainRoutes.isDrained(getAdminClient(), replica.adminAddress()).join())
+            .map(ReplicaConfig::id);
+    return Stream.concat(ids.stream(), drainedIds).distinct().toList();
   }
 
   /**

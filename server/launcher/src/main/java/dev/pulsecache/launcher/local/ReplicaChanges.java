@@ -120,7 +120,7 @@ public final class ReplicaChanges {
 
   /** Without a ready majority of others, the replica may have the only copy of a write. */
   private void checkDispensable(ReplicaConfig replica) throws IOException, InterruptedException {
-    List<String> ids = List.of(replica.id());
+    List<String> ids = cluster.addDrainedPeerIds(List.of(replica.id()));
     try {
       ShardMajority.checkRemainder(
           cluster.getConfig(), ids, cluster.collectReadyPeerIds(ids)::contains);

@@ -203,6 +203,7 @@ public final class Backup {
         for (KeyValue row : rows) {
           layout.applyRow(row);
           if (!ReservedTables.isReserved(Key.decodeTableName(row.key()))
+              && !ShardLayout.isCommandKey(row.key())
               && !layout.isMovedCopy(row.key())) {
             // The order of builds is in a reserved table.
             writer.writeCommand(new Command.SetRow(row.withoutBuild()));

@@ -38,9 +38,9 @@ import org.jspecify.annotations.Nullable;
  * revokes its grants and refuses the application. The markers are removed only when every shard has
  * its rows, so no client sees a mixture.
  *
- * <p>Shard 0 is the first to get its marker and the first to lose it, which commits the restore.
- * The other leaders then {@linkplain #removeLeftoverMarker remove their own}, because a repeated
- * restore would erase the writes that shard 0 has accepted since.
+ * <p>Shard 0 is the first to lose its marker, which commits the restore. From cluster version 3, it
+ * records that, and the other leaders {@linkplain #removeLeftoverMarker remove their own}, because
+ * a repeated restore would erase the writes that shard 0 has accepted since.
  */
 public final class Restore {
   /**
@@ -73,6 +73,7 @@ public final class Restore {
   private final BackupReader backup;
   private final RoutedRows routedRows;
   private final List<ShardClient> shards;
+  private final boolean recordsCommit;
   private final PartitionMap map;
   private final List<ShardLayout> layouts;
   private final KeyValue marker = ShardLayout.createRestoreRow(new SecureRandom().nextLong());
@@ -93,6 +94,7 @@ public final class Restore {
                   + " upgrade every process, and run pulse upgrade finalize")
               .formatted(directory, backup.manifest.formatVersion()));
     }
+    this.recordsCommit = shards.getFirst().getClusterVersion().isAtLeast(ClusterVersion.V3);
     this.map = ShardLayout.mergeMaps(allLayouts);
     int shardCount = shards.size();
     // A reshard may be about to stop the last shards.
@@ -159,17 +161,19 @@ public final class Restore {
         restore.mergeRows(false); // So that no shard holds more than it does before or afterwards.
       }
       restore.mergeRows(true);
-      restore.removeMarker(shards.getFirst());
+      restore.commitRestore();
+      if (!restore.recordsCommit) {
+        restore.removeOtherMarkers();
+      }
     } catch (IOException | ServiceException | IllegalStateException e) {
       throw new IOException(
-          "The restore is incomplete; if shard 0 does not serve, run it again with --replace. "
-              + e.getMessage(),
+          "The restore is incomplete; %srun it again with --replace. %s"
+              .formatted(
+                  restore.recordsCommit ? "if shard 0 does not serve, " : "", e.getMessage()),
           e);
     }
     try {
-      restore.shards.stream()
-          .skip(1)
-          .forEach(shard -> removeMarkerIfPresent(shard, restore.marker));
+      restore.removeOtherMarkers();
     } catch (ServiceException e) {
       throw new IOException(
           "All rows are restored, so do not repeat the command. Each shard serves them once it reaches shard 0. "
@@ -179,12 +183,13 @@ public final class Restore {
     return new Result(restore.backup.manifest, restoredRowCount, exportedRowCount, exportFile);
   }
 
-  /** Removes the marker of the shard {@code shardIndex} if shard 0 has none. Blocks. */
+  /**
+   * Removes the marker of the shard {@code shardIndex} if shard 0 has committed its restore.
+   * Blocks.
+   */
   public static void removeLeftoverMarker(List<ShardClient> shards, int shardIndex) {
-    // In this order, because a restore that starts now marks shard 0 first.
     ShardLayout layout = ShardLayout.fetchLayout(shards.get(shardIndex));
-    if (layout.getRestoreRow().value() != null
-        && layout.fetchPeerLayout(shards.getFirst()).getRestoreRow().value() == null) {
+    if (layout.fetchPeerLayout(shards.getFirst()).hasCommittedRestore(layout.getRestoreRow())) {
       removeMarkerIfPresent(shards.get(shardIndex), layout.getRestoreRow());
     }
   }
@@ -301,10 +306,17 @@ public final class Restore {
     }
   }
 
-  private void removeMarker(ShardClient shard) {
-    var writer = new BulkWriter(shard, marker);
+  private void commitRestore() {
+    var writer = new BulkWriter(shards.getFirst(), marker);
     writer.writeRow(ShardLayout.createRestoreRow(null));
+    if (recordsCommit) {
+      writer.writeRow(ShardLayout.createRestoredRow(marker));
+    }
     writer.flushRows();
+  }
+
+  private void removeOtherMarkers() {
+    shards.stream().skip(1).forEach(shard -> removeMarkerIfPresent(shard, marker));
   }
 
   private void mergeRows(boolean mayGrow) throws IOException {

@@ -14,9 +14,11 @@ import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class ShardLayout {
 
   private static final String IDENTITY = "$identity";
   private static final String RESTORE = "$restore";
+  private static final String RESTORED = "$restored";
   private static final String MAP = "$map";
   private static final String MOVE = "$move";
   private static final String RETIRED = "$retired";
@@ -74,6 +77,7 @@ public final class ShardLayout {
   private volatile PartitionMap map;
   private KeyValue mapRow = new KeyValue(encodeKey(MAP), null);
   private KeyValue restoreRow = createRestoreRow(null);
+  private byte @Nullable [] committedRestoreId;
   private volatile long storeId;
   private @Nullable PartitionRange move;
   private boolean isRetired;
@@ -194,6 +198,18 @@ public final class ShardLayout {
         restoreId == null ? null : FieldCodec.encodeMessage(output -> output.writeLong(restoreId)));
   }
 
+  /**
+   * Records on shard 0 that the restore of {@code marker} has committed. Needs cluster version 3.
+   */
+  public static KeyValue createRestoredRow(KeyValue marker) {
+    return new KeyValue(encodeKey(RESTORED), marker.value());
+  }
+
+  /** Returns whether {@code key} only concerns commands on this store, so that backups omit it. */
+  public static boolean isCommandKey(byte[] key) {
+    return isLayoutKey(key) && Set.of(RESTORED, RETIRED).contains(Key.decodeTableName(key));
+  }
+
   /** The row needs cluster version 3. */
   public static KeyValue createRetiredRow(boolean isRetired) {
     return new KeyValue(encodeKey(RETIRED), isRetired ? new byte[0] : null);
@@ -240,6 +256,8 @@ public final class ShardLayout {
           (_, _) -> value == null ? null : PartCountEvidence.decode(value));
     } else if (name.equals(RETIRED)) {
       isRetired = value != null;
+    } else if (name.equals(RESTORED)) {
+      committedRestoreId = value;
     } else if (name.equals(RESTORE)) {
       restoreRow = row;
     } else if (value == null) {
@@ -294,6 +312,11 @@ public final class ShardLayout {
   /** The row has a value while a restore is unfinished. */
   public KeyValue getRestoreRow() {
     return restoreRow;
+  }
+
+  /** Returns whether this layout, of shard 0, has the commit of the restore of {@code marker}. */
+  public boolean hasCommittedRestore(KeyValue marker) {
+    return committedRestoreId != null && Arrays.equals(committedRestoreId, marker.value());
   }
 
   public PartitionMap getMap() {
