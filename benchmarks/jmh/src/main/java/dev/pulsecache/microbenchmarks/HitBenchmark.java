@@ -10,6 +10,8 @@ import dev.pulsecache.api.Registry;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.determinism.ApplicationCode;
+import dev.pulsecache.microbenchmarks.checked.Price;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
@@ -67,10 +69,8 @@ public class HitBenchmark {
     }
   }
 
-  public record Price(long cents, String currency) {
-    static Price of(PriceRequest request) {
-      return new Price(request.product(), "EUR");
-    }
+  private static Price createPrice(PriceRequest request) {
+    return new Price(request.product(), "EUR");
   }
 
   /** A running read handler that lends its context to a benchmark thread. */
@@ -92,6 +92,8 @@ public class HitBenchmark {
 
     @Setup
     public void fillCaches() throws IOException {
+      // Hits share only a value whose class is checked.
+      ApplicationCode.addPackage(Price.class.getPackageName());
       ClusterConfig config = createConfig();
       var instance = (InstanceConfig) config.getProcess("pricing-0");
       node =
@@ -125,7 +127,7 @@ public class HitBenchmark {
     }
 
     private void addHandlers(Registry registry) {
-      registry.addRead(GET_PRICE, (_, request) -> Price.of(request));
+      registry.addRead(GET_PRICE, (_, request) -> createPrice(request));
       registry.addRead(
           HOLD_CONTEXT,
           (context, id) -> {

@@ -32,7 +32,7 @@ final class MapperConfiguration {
       Pattern.compile("(org\\.springframework|kotlin|dev\\.pulsecache\\.api)\\..*");
 
   private static final Set<String> ROOT_FIELD_NAMES =
-      Set.of("_config", "_serializerFactory", "_factory");
+      Set.of("_config", "_serializerFactory", "_factory", "_injectableValues");
   private static final Set<String> DEFAULT_FIELD_LEVELS = Set.of("PUBLIC_ONLY", "NONE", "DEFAULT");
 
   private static final ClassValue<List<Field>> FIELDS =
@@ -54,8 +54,8 @@ final class MapperConfiguration {
   /** The classes of other libraries' extensions, and those that mix-ins and modules name. */
   final Set<Class<?>> namedClasses = new LinkedHashSet<>();
 
-  /** The application's lambdas, whose captured values and targets have no hook. */
-  final List<Object> lambdas = new ArrayList<>();
+  /** The application's lambdas, attributes and updated values, whose reads have no hook. */
+  final List<Object> sharedValues = new ArrayList<>();
 
   /** The declarations that every run needs. */
   final Set<String> unlistedSettings = new LinkedHashSet<>();
@@ -65,7 +65,10 @@ final class MapperConfiguration {
 
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** Returns the configuration and the factory of one serialization or deserialization. */
+  /**
+   * Returns the configuration, the factory and the injected values of one serialization or
+   * deserialization.
+   */
   static List<Object> listRoots(Object context) {
     return FIELDS.get(context.getClass()).stream()
         .filter(field -> ROOT_FIELD_NAMES.contains(field.getName()))
@@ -101,11 +104,18 @@ final class MapperConfiguration {
     if (!ApplicationCode.contains(type)) {
       addClass(type);
     } else if (type.isHidden()) {
-      lambdas.add(object);
+      sharedValues.add(object);
     } else if (JacksonTypes.listSupertypes(type)
         .anyMatch(
             parent -> parent.getSimpleName().matches("AnnotationIntrospector|MixInResolver"))) {
       visibilitySettings.add(type.getName() + ".*");
+    }
+    // Jackson's own implementations keep the application's collections and values without a copy.
+    if (!FIELDS.get(type).isEmpty()
+        && JacksonTypes.listSupertypes(type)
+            .anyMatch(
+                parent -> parent.getSimpleName().matches("InjectableValues|FilterProvider"))) {
+      unlistedSettings.add(type.getName() + ".*");
     }
     for (Field field : FIELDS.get(type)) {
       Object value = FieldAccess.readValue(field, object);
@@ -120,6 +130,12 @@ final class MapperConfiguration {
     switch (fieldName) {
       case "_defaultTyper", "_typeResolverBuilder" ->
           unlistedSettings.add(JacksonTypes.CLASS_ID_MEMBER);
+      case "_valueToUpdate" -> sharedValues.add(value);
+      case "_shared" -> {
+        if (value instanceof Map<?, ?> attributes) {
+          attributes.values().stream().filter(Objects::nonNull).forEach(sharedValues::add);
+        }
+      }
       case "_fieldMinLevel", "_fieldVisibility" -> {
         if (!DEFAULT_FIELD_LEVELS.contains(value.toString())) {
           visibilitySettings.add("com.fasterxml.jackson.annotation.JsonAutoDetect.fieldVisibility");

@@ -242,7 +242,7 @@ final class ValueInspector {
 
   private void visitConfiguration(MapperConfiguration configuration) {
     configuration.namedClasses.forEach(this::visitPart);
-    configuration.lambdas.forEach(this::visitValue);
+    configuration.sharedValues.forEach(this::visitValue);
     configuration.unlistedSettings.forEach(this::checkSetting);
     // A Java handler's run may not have a mapper together with any mutable shared object.
     if (policy.profile == Profile.SPRING) {

@@ -11,16 +11,23 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.example.model.Model;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.InjectableValues;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.cfg.ContextAttributes;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.SimpleBeanPropertyFilter;
+import tools.jackson.databind.ser.std.SimpleFilterProvider;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** Jackson may reach only checked code, whatever its annotations, modules and mix-ins select. */
@@ -51,6 +58,19 @@ class MapperConfigurationTest {
       new com.fasterxml.jackson.databind.ObjectMapper();
   private static final com.fasterxml.jackson.databind.ObjectWriter IMMUTABLE_WRITER =
       MUTABLE_MAPPER.writer();
+
+  private static final Map<String, Integer> RATES = new ConcurrentHashMap<>();
+  private static final ObjectMapper INJECTING_MAPPER =
+      JsonMapper.builder()
+          .injectableValues(new InjectableValues.Std().addValue("rates", RATES))
+          .build();
+  private static final ObjectWriter FILTERING_WRITER =
+      MAPPER.writer(
+          new SimpleFilterProvider()
+              .addFilter("hidden", SimpleBeanPropertyFilter.serializeAllExcept(RATES.keySet())));
+  private static final ObjectReader UPDATING_READER = MAPPER.readerForUpdating(RATES);
+  private static final ObjectWriter ATTRIBUTE_WRITER =
+      MAPPER.writer().with(ContextAttributes.getEmpty().withSharedAttribute("rates", RATES));
 
   record Item(String name, Instant start) {}
 
@@ -144,5 +164,17 @@ class MapperConfigurationTest {
     assertThat(findMember(() -> MUTABLE_MAPPER.createObjectNode())).isEqualTo(member);
     assertThat(findMember(() -> MUTABLE_MAPPER.createObjectNode(), member)).isNull();
     assertThat(findMember(() -> IMMUTABLE_WRITER.withDefaultPrettyPrinter())).isNull();
+  }
+
+  @Test
+  void refusesMutableCollectionInConfiguration() {
+    String injectables = InjectableValues.Std.class.getName() + ".*";
+
+    assertThat(findMember(() -> INJECTING_MAPPER)).isEqualTo(injectables);
+    assertThat(findMember(() -> INJECTING_MAPPER, injectables)).isNull();
+    assertThat(findMember(() -> FILTERING_WRITER))
+        .isEqualTo(SimpleFilterProvider.class.getName() + ".*");
+    assertThat(findMember(() -> UPDATING_READER)).endsWith("UPDATING_READER");
+    assertThat(findMember(() -> ATTRIBUTE_WRITER)).endsWith("ATTRIBUTE_WRITER");
   }
 }

@@ -19,7 +19,10 @@ public final class PulseCache {
     TrackingScope.attributeOperation().markUncacheable(MissCause.NONDETERMINISTIC);
   }
 
-  /** Expires the current result, and everything derived from it, at {@code instant}. */
+  /**
+   * Expires the current result, and everything derived from it, at {@code instant}. Until then it
+   * is served whatever a clock, a random number generator, a file or a feature flag would return.
+   */
   public static void expireAt(Instant instant) {
     TrackingScope.attributeOperation().expireAt(instant);
   }

@@ -43,6 +43,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   SessionTest.SessionController.class,
   SessionTest.CallerController.class,
   RenderingTest.RenderingController.class,
+  ProxiedControllerTest.ConstantController.class,
   RepeatedUseTest.Fee.class,
   RepeatedUseTest.RepeatedController.class,
   PlaceholderTest.PlaceholderController.class,

@@ -86,6 +86,7 @@ class LibraryConfigurationTest {
     private static final ExecutorService POOL = ForkJoinPool.commonPool();
 
     private final JdbcTemplate jdbc;
+    private final JdbcTemplate limitedJdbc;
     private final SingleColumnRowMapper<Long> rowMapper = new SingleColumnRowMapper<>(Long.class);
     private final DefaultConversionService conversions = new DefaultConversionService();
     private final DataClassRowMapper<Row> convertingMapper = new DataClassRowMapper<>(Row.class);
@@ -93,12 +94,23 @@ class LibraryConfigurationTest {
 
     ConfiguredController(DataSource dataSource, RestClient.Builder builder) {
       jdbc = new JdbcTemplate(dataSource);
+      limitedJdbc = new JdbcTemplate(dataSource);
       convertingMapper.setConversionService(conversions);
       pluginClient = builder.requestInterceptor(new ClockPlugin()).build();
     }
 
     JdbcTemplate findTemplate() {
       return jdbc;
+    }
+
+    JdbcTemplate findLimitedTemplate() {
+      return limitedJdbc;
+    }
+
+    @PulseCacheable(cacheAtCallers = true)
+    @GetMapping("/configured/limited-rows")
+    String listLimitedRows() {
+      return limitedJdbc.query("VALUES (1), (2)", rowMapper).toString();
     }
 
     void installConverter(Converter<String, String> converter) {
@@ -158,6 +170,33 @@ class LibraryConfigurationTest {
   void hitsWithDeclaredConfiguration() {
     assertThat(waitForHit(back, "/configured/converted")).isEqualTo("text");
     assertThat(waitForHit(front, "/relay?path=/configured/rows")).isEqualTo("[1, 2]");
+  }
+
+  @Test
+  void dropsResultsWhenTemplateIsReconfigured() {
+    String target = "/configured/limited-rows";
+    assertThat(waitForHit(back, target)).isEqualTo("[1, 2]");
+    assertThat(waitForHit(front, "/relay?path=" + target)).isEqualTo("[1, 2]");
+
+    back.getBean(ConfiguredController.class).findLimitedTemplate().setMaxRows(1);
+
+    assertThat(getBody(front, "/relay?path=" + target)).isEqualTo("[1]");
+    assertThat(waitForHit(back, target)).isEqualTo("[1]");
+  }
+
+  @Test
+  void noticesConverterThatIsAddedToRowMapper() {
+    ConfiguredController controller = back.getBean(ConfiguredController.class);
+    try {
+      controller.installConverter(_ -> "old");
+      assertThat(waitForHit(back, "/configured/converted")).isEqualTo("old");
+
+      controller.installConverter(_ -> "new");
+
+      assertThat(getBody(back, "/configured/converted")).isEqualTo("new");
+    } finally {
+      controller.installConverter(text -> text);
+    }
   }
 
   @Test

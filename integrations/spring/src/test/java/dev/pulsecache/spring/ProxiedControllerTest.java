@@ -1,17 +1,22 @@
 package dev.pulsecache.spring;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.spring.method.CacheablePostProcessor;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
+import org.springframework.web.bind.annotation.RestController;
 
 /** A proxy cannot pass a private or final method on to its target. */
 @SuppressWarnings("UnusedMethod") // Spring calls the private methods.
+@ExtendWith(TestServices.Extension.class)
 class ProxiedControllerTest {
   static class PriceController {
     int vatPercent = 20;
@@ -37,8 +42,45 @@ class ProxiedControllerTest {
     }
   }
 
+  /** Has the static method in which Kotlin computes a default argument. */
+  @SuppressWarnings("IdentifierName")
+  static class DefaultArgumentController extends PriceController {
+    private int defaultPercent = 20;
+
+    static int getVat$default(DefaultArgumentController controller) {
+      return controller.defaultPercent;
+    }
+  }
+
+  /** Has the name that Kotlin gives an internal function. */
+  @RestController
+  @SuppressWarnings("IdentifierName")
+  static class ConstantController {
+    private final Integer vatPercent = Integer.valueOf("20");
+
+    @GetMapping("/proxied/vat")
+    private int getVat() {
+      return vatPercent;
+    }
+
+    @PulseCacheable
+    @GetMapping("/proxied/gross")
+    int getGrossCents$shop() {
+      return 100 + vatPercent;
+    }
+  }
+
+  @Test
+  void givesProxyTheFinalFields() {
+    assertThat(Requests.getBody(TestServices.back, "/proxied/vat")).isEqualTo("20");
+    assertThat(Requests.waitForHit(TestServices.back, "/proxied/gross")).isEqualTo("120");
+  }
+
   static Stream<Object> listControllers() {
-    return Stream.of(new PrivateHandlerController(), new FinalAttributeController());
+    return Stream.of(
+        new PrivateHandlerController(),
+        new FinalAttributeController(),
+        new DefaultArgumentController());
   }
 
   @ParameterizedTest

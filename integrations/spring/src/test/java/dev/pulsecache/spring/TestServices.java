@@ -49,6 +49,7 @@ final class TestServices implements AutoCloseable {
           NativeInputTest.NativeController.class.getName() + ".logDuration",
           ObservedRequestTest.CarrierController.class.getName() + ".*",
           RepeatedUseTest.RepeatedController.class.getName() + ".evaluateExpression",
+          SpringKnownIssuesTest.IssueController.class.getName() + ".changeProperty",
           TaskTest.TaskController.class.getName() + ".readInCoroutine",
           TaskTest.class.getName() + ".PairingExecutor.*",
           UnlistedInputTest.ComponentController.class.getName() + ".createMapper");
@@ -89,14 +90,15 @@ final class TestServices implements AutoCloseable {
             directory, 1, Map.of("front", 1, "back", 1), Map.of("lease", Map.of()), _ -> {});
     cluster.stopProcess("front-0");
     cluster.stopProcess("back-0");
-    writeClusterFile(0);
+    writeClusterFile("audit_sample_rate", 0);
     startBack();
     startFront();
   }
 
-  private static void writeClusterFile(int auditSampleRate) throws IOException {
+  private static void writeClusterFile(String fieldName, Object value) throws IOException {
     ClusterFile.parse("{services: {front: {}, back: {}}}")
-        .withField("audit_sample_rate", auditSampleRate)
+        .withField("audit_sample_rate", 0)
+        .withField(fieldName, value)
         .withProcesses(cluster.getConfig().getProcesses())
         .write(directory.resolve("cluster.yaml"));
   }
@@ -108,7 +110,7 @@ final class TestServices implements AutoCloseable {
   }
 
   private static void setAuditSampleRate(int rate) throws IOException {
-    writeClusterFile(rate);
+    writeClusterFile("audit_sample_rate", rate);
     for (ConfigurableApplicationContext service : List.of(front, back)) {
       var node = service.getBean(EmbeddedNode.class).serviceNode;
       waitUntil(() -> node.getConfig().auditSampleRate() == rate);
@@ -144,6 +146,16 @@ final class TestServices implements AutoCloseable {
     return () -> {
       back.close();
       startBack();
+    };
+  }
+
+  /** Closing the result restarts the service with the default {@code trusted_result_lifetime}. */
+  static AutoCloseable restartBackWithLifetime(String lifetime) throws IOException {
+    writeClusterFile("trusted_result_lifetime", lifetime);
+    AutoCloseable restart = restartBack();
+    return () -> {
+      writeClusterFile("audit_sample_rate", 0);
+      restart.close();
     };
   }
 

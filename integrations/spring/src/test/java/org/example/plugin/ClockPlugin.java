@@ -7,6 +7,7 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Year;
 import java.time.ZoneOffset;
@@ -20,6 +21,15 @@ import org.springframework.http.client.ClientHttpResponse;
 public final class ClockPlugin implements Filter, ClientHttpRequestInterceptor {
   public static Converter<Duration, String> createConverter() {
     return duration -> duration.plusNanos(System.nanoTime()).toString();
+  }
+
+  @SuppressWarnings("unchecked") // The proxy converts any value.
+  public static Converter<String, String> createProxyConverter() {
+    return (Converter<String, String>)
+        Proxy.newProxyInstance(
+            ClockPlugin.class.getClassLoader(),
+            new Class<?>[] {Converter.class},
+            (_, _, _) -> Long.toString(System.nanoTime()));
   }
 
   @Override

@@ -168,6 +168,22 @@ public enum Hook {
       "com/fasterxml/jackson/databind/SerializerProvider <init>",
       "com/fasterxml/jackson/databind/DeserializationContext <init>"),
 
+  /** Follows each change of a framework's object that the starter accepts in a shared field. */
+  CLIENT_CHANGE(
+      "org/springframework/jdbc/support/JdbcAccessor set*",
+      "org/springframework/jdbc/core/JdbcTemplate set*",
+      "org/springframework/jdbc/core/BeanPropertyRowMapper set*",
+      "org/springframework/jdbc/core/SingleColumnRowMapper set*",
+      "org/springframework/core/convert/support/GenericConversionService invalidateCache",
+      "org/springframework/transaction/support/DefaultTransactionDefinition set*",
+      "org/springframework/transaction/support/TransactionTemplate set*",
+      "org/springframework/context/support/MessageSourceSupport set*",
+      "org/springframework/context/support/DelegatingMessageSource set*",
+      "org/springframework/context/support/AbstractMessageSource set*",
+      "org/springframework/context/support/AbstractResourceBasedMessageSource set* add*",
+      "org/springframework/context/support/ReloadableResourceBundleMessageSource set* clearCache",
+      "org/apache/ibatis/session/Configuration set* addInterceptor"),
+
   /**
    * Has the class of a lambda or a method reference as its argument, before any instance exists.
    */
@@ -266,7 +282,7 @@ public enum Hook {
   /**
    * Each is an internal class name and method names. In the former, a leading * matches any prefix,
    * and a leading + selects the direct subtypes, and ? stands for all {@link Plugins}. A method
-   * name with a parameter list selects one overload.
+   * name with a parameter list selects one overload, and a trailing * matches any suffix.
    */
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
   final List<String> targets;

@@ -92,7 +92,9 @@ public record HookInserter(ClassDesc listeners, Hook hook, MethodModel method)
 
   /** A constructor's receiver is initialized only then, and an assignment has taken effect. */
   private boolean reportsReturn() {
-    return method.methodName().equalsString("<init>") || hook == Hook.FIELD_WRITE;
+    return method.methodName().equalsString("<init>")
+        || hook == Hook.FIELD_WRITE
+        || hook == Hook.CLIENT_CHANGE;
   }
 
   private void loadArgument(CodeBuilder code) {

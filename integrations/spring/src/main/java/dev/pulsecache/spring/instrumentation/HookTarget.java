@@ -81,10 +81,12 @@ public record HookTarget(Hook hook, Selector selector, String className, List<St
 
   private static boolean matchesName(MethodModel method, String name) {
     String ownName = method.methodName().stringValue();
-    return method.code().isPresent()
-        && (name.endsWith(")")
-            ? (ownName + method.methodTypeSymbol().displayDescriptor()).startsWith(name)
-            : name.equals(ownName));
+    if (method.code().isEmpty()) {
+      return false;
+    } else if (name.endsWith(")")) {
+      return (ownName + method.methodTypeSymbol().displayDescriptor()).startsWith(name);
+    }
+    return name.endsWith("*") ? ownName.startsWith(name.replace("*", "")) : name.equals(ownName);
   }
 
   /** Throws unless {@code model}, a class that this target matches, has all of its methods. */

@@ -85,11 +85,13 @@ public final class CacheablePostProcessor implements BeanPostProcessor {
       addAdvisor(proxy, target.getClass(), beanName);
       return bean;
     }
-    MethodValidator.checkProxiedClass(bean.getClass());
+    ProxyFields.checkMethods(bean.getClass());
     var factory = new ProxyFactory(bean);
     factory.setProxyTargetClass(true);
     addAdvisor(factory, bean.getClass(), beanName);
-    return factory.getProxy(bean.getClass().getClassLoader());
+    Object newProxy = factory.getProxy(bean.getClass().getClassLoader());
+    ProxyFields.copyFinalFields(bean, newProxy);
+    return newProxy;
   }
 
   private record CacheInterceptor(Class<?> type, Map<Method, CachedMethod> methods)

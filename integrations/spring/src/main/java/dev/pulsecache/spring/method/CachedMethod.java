@@ -98,7 +98,7 @@ final class CachedMethod {
     hasSpringCache = AnnotatedElementUtils.hasAnnotation(method, Cacheable.class);
     returnsPrimitive = method.getReturnType().isPrimitive() || method.getReturnType().isEnum();
     resultCodec = new ResultCodec(mapper, method);
-    endpoint = node.getEndpoint(method.getName());
+    endpoint = node.getEndpoint(getSourceName(method));
     endpoint.recentCalls.addParameterNames(parameterNames);
   }
 
@@ -113,7 +113,7 @@ final class CachedMethod {
   }
 
   /** The expiry of a nested method accounts only for its own untracked inputs. */
-  private static @Nullable Object runNested(MethodInvocation invocation, ThreadState thread)
+  private @Nullable Object runNested(MethodInvocation invocation, ThreadState thread)
       throws Throwable {
     TrackingScope scope = thread.scope;
     VolatileReads outerReads = thread.nestedReads;
@@ -127,16 +127,17 @@ final class CachedMethod {
     }
   }
 
-  static @Nullable Object invokeTarget(MethodInvocation invocation, TrackingScope scope)
-      throws Throwable {
+  @Nullable Object invokeTarget(MethodInvocation invocation, TrackingScope scope) throws Throwable {
     if (scope.findContext() != null) {
+      // It bounds the effect of a change inside a framework that no hook reports.
+      scope.limitLifetime(Instant.now().plus(node.serviceNode.getConfig().trustedResultLifetime()));
       scope.getChecker().checkEntryPoint(requireNonNull(invocation.getThis()));
     }
     return invocation.proceed();
   }
 
   /** Restricts the enclosing result as the caching headers of this method's result require. */
-  static @Nullable Object runRestricting(MethodInvocation invocation, TrackingScope scope)
+  @Nullable Object runRestricting(MethodInvocation invocation, TrackingScope scope)
       throws Throwable {
     Instant startTime = Instant.now();
     Object result = invokeTarget(invocation, scope);
@@ -149,6 +150,11 @@ final class CachedMethod {
       }
     }
     return result;
+  }
+
+  /** Returns a valid endpoint name. Kotlin appends {@code $module} to an internal function's. */
+  private static String getSourceName(Method method) {
+    return method.getName().replaceFirst("(?<=.)\\$.*", "").replaceAll("[^\\w-]", "_");
   }
 
   private static List<String> listBoundHeaders(Method method) {

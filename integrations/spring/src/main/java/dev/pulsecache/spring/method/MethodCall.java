@@ -145,7 +145,7 @@ final class MethodCall {
         applyPresetExpiry(run.scope);
       }
     }
-    Object result = run.callRecorded(() -> CachedMethod.invokeTarget(invocation, run.scope));
+    Object result = run.callRecorded(() -> method.invokeTarget(invocation, run.scope));
     if (lookup.cause != null) {
       run.abort(lookup.cause);
     } else if (!MethodValidator.isRenderedAtOnce(result)) {
@@ -214,7 +214,7 @@ final class MethodCall {
       response.setHeader(HttpHeaders.CACHE_CONTROL, "public");
     }
     try {
-      Object result = CachedMethod.runRestricting(invocation, scope);
+      Object result = method.runRestricting(invocation, scope);
       if (!MethodValidator.isRenderedAtOnce(result)) {
         scope.markUncacheable(MissCause.NOT_RENDERED); // Another thread would produce the body.
       }

@@ -4,35 +4,25 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpSession;
 import java.io.Closeable;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.springframework.context.event.EventListener;
 import org.springframework.core.ReactiveAdapterRegistry;
-import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.core.io.InputStreamSource;
 import org.springframework.http.HttpEntity;
 import org.springframework.http.ResponseEntity;
 import org.springframework.ui.Model;
 import org.springframework.ui.ModelMap;
 import org.springframework.util.ClassUtils;
-import org.springframework.util.ReflectionUtils;
-import org.springframework.web.bind.annotation.ExceptionHandler;
-import org.springframework.web.bind.annotation.InitBinder;
-import org.springframework.web.bind.annotation.ModelAttribute;
-import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.context.request.WebRequest;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.context.request.async.WebAsyncTask;
-import org.springframework.web.service.annotation.HttpExchange;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.View;
 import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyEmitter;
@@ -64,20 +54,6 @@ public final class MethodValidator {
           ModelAndView.class,
           HttpEntity.class);
 
-  /** Spring calls a method with one of these on the bean that the context holds. */
-  private static final List<String> CALLBACK_ANNOTATIONS =
-      List.of(
-          RequestMapping.class.getName(),
-          HttpExchange.class.getName(),
-          ModelAttribute.class.getName(),
-          InitBinder.class.getName(),
-          ExceptionHandler.class.getName(),
-          EventListener.class.getName(),
-          "org.springframework.graphql.data.method.annotation.BatchMapping",
-          "org.springframework.graphql.data.method.annotation.GraphQlExceptionHandler",
-          "org.springframework.graphql.data.method.annotation.SchemaMapping",
-          "org.springframework.messaging.handler.annotation.MessageMapping");
-
   private MethodValidator() {}
 
   public static void checkMethod(Method method) {
@@ -96,31 +72,6 @@ public final class MethodValidator {
     Class<?> bodyType = ResultCodec.getBodyType(method).toClass();
     if (isUnsupportedResultType(bodyType)) {
       throw createException(method, "a result of type " + bodyType.getName() + " cannot be cached");
-    }
-  }
-
-  /**
-   * Rejects a class that is about to get a proxy, if Spring would call one of its methods on that
-   * proxy, whose fields are empty.
-   */
-  static void checkProxiedClass(Class<?> type) {
-    List<Field> fields = new ArrayList<>();
-    ReflectionUtils.doWithFields(
-        type, fields::add, field -> !Modifier.isStatic(field.getModifiers()));
-    for (Method method : ReflectionUtils.getUniqueDeclaredMethods(type)) {
-      int modifiers = method.getModifiers();
-      var annotations =
-          MergedAnnotations.from(method, MergedAnnotations.SearchStrategy.TYPE_HIERARCHY);
-      if (!fields.isEmpty()
-          && !Modifier.isStatic(modifiers)
-          && (Modifier.isPrivate(modifiers) || Modifier.isFinal(modifiers))
-          && CALLBACK_ANNOTATIONS.stream().anyMatch(annotations::isPresent)) {
-        throw new IllegalStateException(
-            "@PulseCacheable needs a proxy of its bean, on which the %s method %s would read empty fields; remove that modifier"
-                .formatted(
-                    Modifier.isPrivate(modifiers) ? "private" : "final",
-                    ClassUtils.getQualifiedMethodName(method)));
-      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.pulsecache.spring.shared;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.determinism.CodePolicy;
@@ -194,7 +196,14 @@ public final class RunChecker implements RunListener {
     }
     List<Object> delegates = SpringObjects.listDelegates(object);
     if (delegates != null && trackedObjects.add(object)) {
-      delegates.forEach(delegate -> checkPart(delegate, "a " + object.getClass().getName()));
+      if (SpringObjects.hasSetters(object)) {
+        addFieldRead(SharedFields.getClientSettings(object));
+        // A setter may have replaced a delegate before the version was read.
+        delegates = SpringObjects.listDelegates(object);
+      }
+      for (Object delegate : requireNonNullElse(delegates, List.of())) {
+        checkPart(delegate, "a " + object.getClass().getName());
+      }
     }
     return delegates != null;
   }
@@ -228,7 +237,7 @@ public final class RunChecker implements RunListener {
       scope.markUncacheable(MissCause.create("shared_state", message));
     }
     SharedField.Version version = scope.fieldReads.addField(field);
-    if (version == null) {
+    if (version == null || !field.isCurrent(version)) {
       scope.markUncacheable(MissCause.createChangedState(field.getName()));
     } else {
       version.parts.forEach(part -> checkPart(part, field.getName()));

@@ -100,6 +100,11 @@ public final class SharedField {
     return new SharedField(name, getter, /* reportsChanges= */ false);
   }
 
+  /** Returns a field without a value, whose changes only {@link #handleAssignment} reveals. */
+  static SharedField createReportedField(String name) {
+    return new SharedField(name, List::of, /* reportsChanges= */ true);
+  }
+
   /** Forgets the assignments of a refresh, which revokes all results itself. */
   public static void forgetRevocations() {
     for (SharedField revoked : List.copyOf(revokedFields)) {

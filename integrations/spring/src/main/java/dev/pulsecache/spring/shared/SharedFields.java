@@ -22,7 +22,27 @@ public final class SharedFields {
           .<Object, Map<Field, SharedField>>build()
           .asMap();
 
+  private static final Map<Object, SharedField> settingsByClient =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).<Object, SharedField>build().asMap();
+
   private SharedFields() {}
+
+  /** Returns the field that stands for all settings of a framework's {@code client}. */
+  static SharedField getClientSettings(Object client) {
+    return settingsByClient.computeIfAbsent(
+        client,
+        _ ->
+            SharedField.createReportedField(
+                "the configuration of a " + client.getClass().getName()));
+  }
+
+  /** Follows each {@code Hook.CLIENT_CHANGE}, on any thread. */
+  public static void handleClientChange(@Nullable Object client) {
+    SharedField settings = client == null ? null : settingsByClient.get(client);
+    if (settings != null) {
+      settings.handleAssignment();
+    }
+  }
 
   static void addOwner(Object owner) {
     fieldsByOwner.putIfAbsent(owner, new ConcurrentHashMap<>());

@@ -23,6 +23,7 @@ import org.springframework.beans.BeansException;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.context.support.AbstractResourceBasedMessageSource;
 import org.springframework.context.support.DelegatingMessageSource;
+import org.springframework.core.convert.support.GenericConversionService;
 import org.springframework.data.repository.core.support.RepositoryComposition;
 import org.springframework.data.repository.core.support.RepositoryFragment;
 
@@ -67,13 +68,23 @@ final class SpringObjects {
   private static final String FRAGMENT_ADVICE_CLASS =
       "org.springframework.data.repository.core.support.RepositoryFactorySupport$ImplementationMethodExecutionInterceptor";
 
-  /** These have no delegate. */
-  private static final Pattern PLAIN_CLIENT_CLASS =
+  private static final Pattern ROW_MAPPER_CLASS =
       Pattern.compile(
-          "org\\.springframework\\.(jdbc\\.core\\.(BeanProperty|DataClass|SingleColumn)RowMapper"
-              + "|transaction\\.support\\.TransactionTemplate)");
+          "org\\.springframework\\.jdbc\\.core\\.(BeanProperty|DataClass|SingleColumn)RowMapper");
+
+  private static final String TRANSACTION_TEMPLATE_CLASS =
+      "org.springframework.transaction.support.TransactionTemplate";
 
   private SpringObjects() {}
+
+  /**
+   * Returns whether {@code object}, which has delegates, may report a {@code Hook.CLIENT_CHANGE}.
+   */
+  static boolean hasSetters(Object object) {
+    return !(object instanceof Advised
+        || object instanceof Proxy
+        || isSqlRepository(object.getClass()));
+  }
 
   /** Returns whether a bean of the application may extend {@code type}. */
   static boolean isBaseClass(Class<?> type) {
@@ -87,15 +98,20 @@ final class SpringObjects {
       Object delegate = readField(object, path);
       return delegate == null ? null : List.of(delegate);
     }
-    if (PLAIN_CLIENT_CLASS.matcher(object.getClass().getName()).matches()) {
+    if (ROW_MAPPER_CLASS.matcher(object.getClass().getName()).matches()) {
+      return listIfPresent(readField(object, "conversionService"));
+    } else if (object.getClass().getName().equals(TRANSACTION_TEMPLATE_CLASS)) {
       return List.of();
     }
+
     return switch (object) {
       case Advised proxy -> listDelegatesOfProxy(proxy);
       case Proxy proxy -> {
         InvocationHandler handler = Proxy.getInvocationHandler(proxy);
         yield isTrackedAdvice(handler.getClass()) ? List.of() : List.of(handler);
       }
+      case GenericConversionService service when !ApplicationCode.contains(service.getClass()) ->
+          List.of();
       case DelegatingMessageSource source -> listIfPresent(source.getParentMessageSource());
       // With a cache duration, it reads its files again.
       case AbstractResourceBasedMessageSource source

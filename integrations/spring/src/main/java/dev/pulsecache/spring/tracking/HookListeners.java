@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.spring.instrumentation.Hook;
 import dev.pulsecache.spring.instrumentation.Plugins;
+import dev.pulsecache.spring.shared.SharedFields;
 import dev.pulsecache.spring.shared.SharedSettings;
 import dev.pulsecache.spring.web.ServerPorts;
 import java.lang.reflect.Field;
@@ -35,6 +36,7 @@ final class HookListeners {
       case TASK_END -> ScopedTask::handleEnd;
       case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
       case LAMBDA_DEFINITION -> (_, type) -> Plugins.recordClass((Class<?>) type);
+      case CLIENT_CHANGE -> (client, _) -> SharedFields.handleClientChange(client);
       case FIELD_WRITE ->
           (field, owner) -> {
             if (field != null) {

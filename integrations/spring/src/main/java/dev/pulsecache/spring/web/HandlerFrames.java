@@ -18,6 +18,7 @@ public final class HandlerFrames {
           "io.micrometer.core.aop.",
           "io.micrometer.observation.",
           "io.micrometer.tracing.annotation.",
+          "kotlin.reflect.",
           "org.springframework.aop.aspectj.AbstractAspectJAdvice",
           "org.springframework.aop.aspectj.AspectJAfterThrowingAdvice",
           "org.springframework.aop.aspectj.AspectJAroundAdvice",
@@ -57,7 +58,7 @@ public final class HandlerFrames {
                 .dropWhile(type -> !IS_TRANSPARENT.get(type))
                 .dropWhile(IS_TRANSPARENT::get)
                 .findFirst()
-                .filter(type -> type.getName().equals(className))
+                .filter(type -> type.getNestHost().getName().equals(className))
                 .isPresent());
   }
 
