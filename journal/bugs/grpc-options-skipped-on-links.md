@@ -17,6 +17,9 @@ authority and executor, and `shutdownNow` and `awaitTermination`, which ignored 
 but the application chooses the version of grpc-java, and a later option would then be skipped silently. Putting the real `traceparent` in the key was rejected, because no
 request with baggage would ever hit. A sidecar still removes a `date` in HTTP's format, which Node.js adds to every response.
 
+**Regressions that a model tester found in this fix.** The event loop called the channel's executor, so with a direct or a saturated one the application's callback ran on the loop, and its next call
+deadlocked the instance. The loop now hands such an executor to a virtual thread first, also a stub's own. And a sidecar cannot make the new plain calls without `grpc.address`; its refusal names that field.
+
 **Test.** `BuilderOptionsTest` and gRPC's `TransparencyTest`.
 
 **Cost.** Callers with different user agents or authorities no longer share the callee's entries; `ignored_metadata` can remove the former. A channel with a retry policy is uncached.

@@ -15,6 +15,9 @@ for local clients admitted everyone. An application that trusts a loopback proxy
 
 The statements about other frameworks come from the model's knowledge of them, and were not run.
 
+A model tester found that an application which relays its headers passed the new `Forwarded` on, and so split its callee's cache: 20 runs for 20 clients.
+Ignoring `X-Forwarded-For` now ignores both.
+
 **Test.** `ForwardingHeadersTest`, and `TransparencyTest.replacesForwardedAddressAtEntrySidecar` of gRPC.
 
 **Cost.** Clients with different addresses share no entry until the address is ignored. A load balancer must be listed.

@@ -15,6 +15,9 @@ Found by a model tester. None of these needed a cacheable method.
 and an application's own only if it is one of the two for the JDK's clients, which cannot add any. Everything else makes plain calls, with a warning, until its class is in `pulse.trusted-calls`. Accepting Apache's, Jetty's and
 Reactor's by class would keep more hits, but their clients have default headers and interceptors that cannot be inspected.
 
+The first version accepted Feign's adapters by class, and a model tester lost a tenant's header through one client's own configuration. Only Spring Cloud's own bean counts now.
+The same tester found that a JDK client's redirect policy was ignored.
+
 **Rejected.** Routing in a last interceptor needs no reflection, but the application can add one after it, and any interceptor makes Spring buffer the bodies of
 outside calls. Dropping `Accept-Encoding` is simpler than decompressing, but changes the callee's request, and fails for a callee that always compresses. `@Fallback` on the
 decorator would still have made libraries' `@ConditionalOnMissingBean` back off.

@@ -121,6 +121,11 @@ class CalleeApplication {
     return "hello";
   }
 
+  @GetMapping("/moved")
+  ResponseEntity<String> redirectToLogo() {
+    return ResponseEntity.status(302).header("Location", "/logo").body("moved");
+  }
+
   @GetMapping("/logo")
   ResponseEntity<String> getLogo() {
     return ResponseEntity.ok().header("Cache-Control", "max-age=60").body("logo");

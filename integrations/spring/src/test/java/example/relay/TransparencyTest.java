@@ -43,6 +43,7 @@ import org.springframework.http.HttpMethod;
 import org.springframework.http.client.BufferingClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequest;
 import org.springframework.http.client.ClientHttpRequestFactory;
+import org.springframework.http.client.JdkClientHttpRequestFactory;
 import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
@@ -304,6 +305,12 @@ class TransparencyTest {
     var factory = new BufferingClientHttpRequestFactory(new SimpleClientHttpRequestFactory());
     assertThat(fetchWithFactory(factory, "http://callee/address")).isEqualTo("0.0.0.0");
     assertThat(fetchWithFactory(factory, getUrl(callee) + "/address")).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void keepsRedirectPolicyOfJdkClient() {
+    assertThat(fetchWithFactory(new JdkClientHttpRequestFactory(), "http://callee/moved"))
+        .isEqualTo("moved");
   }
 
   @Test

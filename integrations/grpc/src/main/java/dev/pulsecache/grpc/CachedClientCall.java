@@ -83,7 +83,36 @@ final class CachedClientCall<Q, R> extends ClientCall<Q, R> {
     this.ignoredNames = ignoredNames;
     this.method = method;
     this.options = options;
-    this.executor = requireNonNullElse(options.getExecutor(), settings.executor());
+    this.executor = selectExecutor(router, settings, options);
+  }
+
+  /**
+   * An application's executor may run a task on its caller, block or reject it, so the event loop
+   * calls only that of a blocking stub.
+   */
+  private static Executor selectExecutor(
+      CallRouter router, ChannelSettings settings, CallOptions options) {
+    Executor own = options.getExecutor() == null ? settings.executor() : options.getExecutor();
+    if (own == null) {
+      return Thread::startVirtualThread;
+    } else if (own.getClass().getName().startsWith("io.grpc.stub.ClientCalls$")) {
+      return own;
+    }
+    return task -> {
+      if (router.pulse.getLoop().inEventLoop()) {
+        Thread.startVirtualThread(() -> executeOrRun(own, task));
+      } else {
+        own.execute(task);
+      }
+    };
+  }
+
+  private static void executeOrRun(Executor executor, Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException _) {
+      task.run(); // Otherwise the call would never end.
+    }
   }
 
   @Override

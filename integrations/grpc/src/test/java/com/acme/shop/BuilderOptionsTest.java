@@ -40,6 +40,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -208,6 +209,22 @@ class BuilderOptionsTest {
         connect(builder -> builder.defaultServiceConfig(Map.of("methodConfig", List.of(method))));
     assertThatThrownBy(() -> fetchUser(channel, CallOptions.DEFAULT))
         .hasMessageStartingWith("RESOURCE_EXHAUSTED");
+  }
+
+  /** On the event loop, the callback's own call could never complete. */
+  @Test
+  void runsCallbackOfDirectExecutorOutsideEventLoop() throws Exception {
+    startPlaintextServer(builder -> builder);
+    ManagedChannel channel = connect(builder -> builder.executor(Runnable::run));
+    var threadName = new CompletableFuture<String>();
+    var response =
+        CatalogGrpc.newFutureStub(channel)
+            .withDeadlineAfter(1, TimeUnit.SECONDS)
+            .getProduct(createRequest("wait/"));
+    response.addListener(
+        () -> threadName.complete(Thread.currentThread().getName()), Runnable::run);
+
+    assertThat(threadName.get()).doesNotStartWith("pulse-");
   }
 
   @Test

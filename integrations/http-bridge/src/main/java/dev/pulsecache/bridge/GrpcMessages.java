@@ -102,7 +102,7 @@ public final class GrpcMessages {
     RESERVED_NAMES.forEach(headers::remove);
     Messages.removeTracingHeaders(headers);
     headers.remove(TIMEOUT_HEADER).remove(BINARY_TRACING_HEADER);
-    ignoredNames.forEach(headers::remove);
+    Messages.removeIgnoredHeaders(headers, ignoredNames);
     if (hasTracedBaggage && headers.contains(Messages.BAGGAGE_HEADER)) {
       headers.set(Messages.TRACEPARENT, Messages.PLACEHOLDER_TRACEPARENT);
     }

@@ -104,11 +104,21 @@ public final class Messages {
       HttpExchange exchange, String method, String target, List<String> ignoredHeaders) {
     HttpHeaders headers = exchange.getRequest().headers();
     removeUnforwardedHeaders(method, headers);
-    ignoredHeaders.forEach(headers::remove);
+    removeIgnoredHeaders(headers, ignoredHeaders);
     try {
       return HttpMessage.createRequest(method, target, headers, exchange.getRequestBody());
     } catch (IllegalArgumentException e) {
       throw new ProblemException(400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** An entry sidecar adds the address in two headers, and its application may relay both. */
+  static void removeIgnoredHeaders(HttpHeaders headers, List<String> ignoredNames) {
+    for (String name : ignoredNames) {
+      headers.remove(name);
+      if (name.equalsIgnoreCase("X-Forwarded-For")) {
+        headers.remove("Forwarded");
+      }
     }
   }
 

@@ -77,6 +77,25 @@ class ForwardingHeadersTest extends SidecarTestBase {
     assertThat(sendFrom("127.0.0.3", "POST /unlisted")).contains("X-Forwarded-For=127.0.0.3;");
   }
 
+  @Test
+  void removesIgnoredAddressThatApplicationRelays() throws IOException {
+    restartSidecar(Map.of("ignored_headers", List.of("X-Forwarded-For")));
+    var response =
+        shop.sendRequest(
+            shop.proxyAddress,
+            "GET /http://shop/constant/a",
+            "",
+            "Pulse-Context",
+            "none",
+            "X-Forwarded-For",
+            "10.0.0.1",
+            "Forwarded",
+            "for=10.0.0.1");
+
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).isBlank();
+  }
+
   /** Brave reads baggage only beside a trace. */
   @Test
   void addsConstantTraceToCacheableRequestWithBaggage() {

@@ -5,6 +5,7 @@ import dev.pulsecache.spring.client.CallSettings;
 import dev.pulsecache.spring.client.ClusterCalls;
 import dev.pulsecache.spring.client.ContentCodings;
 import dev.pulsecache.spring.client.FrameworkBeans;
+import dev.pulsecache.spring.client.Transports;
 import dev.pulsecache.spring.web.SpringHeaders;
 import feign.Capability;
 import feign.Client;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.context.ApplicationContext;
 import org.springframework.core.PriorityOrdered;
 import org.springframework.http.HttpHeaders;
@@ -30,13 +32,7 @@ import org.springframework.http.HttpHeaders;
 public final class FeignRouter implements Capability, PriorityOrdered {
   private static final String DEFAULT_CLIENT_PATTERN = "feign\\.(DefaultClient|Client\\$\\w+)";
 
-  /**
-   * Feign's adapters of HTTP libraries, and the load balancer, whose task the cluster takes over.
-   */
-  private static final String ADAPTER_PATTERN =
-      "(feign\\.(hc5|httpclient|okhttp|http2client)|org\\.springframework\\.cloud\\.openfeign\\.loadbalancer)\\.\\w+";
-
-  /** The beans by which an application can make an adapter's library add headers. */
+  /** The beans by which an application can make Spring Cloud's client add headers. */
   private static final String[] CUSTOMIZING_TYPE_NAMES = {
     "feign.Client",
     "okhttp3.OkHttpClient",
@@ -46,10 +42,12 @@ public final class FeignRouter implements Capability, PriorityOrdered {
   };
 
   private final boolean hasCustomizedLibrary;
+  private final ObjectProvider<Client> sharedClients;
   private final ClusterCalls calls;
 
   FeignRouter(ClusterCalls calls, ApplicationContext context) {
     this.hasCustomizedLibrary = FrameworkBeans.hasCustomBean(context, CUSTOMIZING_TYPE_NAMES);
+    this.sharedClients = context.getBeanProvider(Client.class);
     this.calls = calls;
   }
 
@@ -64,7 +62,7 @@ public final class FeignRouter implements Capability, PriorityOrdered {
     String className = client.getClass().getName();
     boolean isTransport =
         className.matches(DEFAULT_CLIENT_PATTERN)
-            || (className.matches(ADAPTER_PATTERN) && !hasCustomizedLibrary)
+            || isBuiltBySpringCloud(client)
             || calls.isDeclaredTransport(client);
     boolean compressesBody = !className.matches("feign\\.(okhttp|http.?client).*");
     return (request, options) -> {
@@ -77,6 +75,15 @@ public final class FeignRouter implements Capability, PriorityOrdered {
       }
       return client.execute(request, options);
     };
+  }
+
+  /** Includes the load balancer, whose task the cluster takes over, and the client inside it. */
+  private boolean isBuiltBySpringCloud(Client client) {
+    return !hasCustomizedLibrary
+        && sharedClients.stream()
+            .anyMatch(
+                bean ->
+                    client.equals(bean) || client.equals(Transports.readField(bean, "delegate")));
   }
 
   private @Nullable URI findClusterUri(String url) {

@@ -1,5 +1,6 @@
 package dev.pulsecache.spring.client;
 
+import java.net.http.HttpClient;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,8 @@ public record CallSettings(
     readTimeout = readTimeout != null && readTimeout.isPositive() ? readTimeout : null;
   }
 
-  /** Applies the read timeout of a request factory or a connector of Spring, if it has one. */
-  CallSettings withReadTimeoutOf(Object transport) {
+  /** Applies the read timeout and the redirect policy that a factory or a connector reveals. */
+  CallSettings withOptionsOf(Object transport) {
     Duration timeout =
         switch (Transports.readField(transport, "readTimeout")) {
           case Duration duration -> duration;
@@ -24,7 +25,11 @@ public record CallSettings(
               Duration.ofMillis(timeoutMs.longValue());
           case null, default -> readTimeout;
         };
-    return new CallSettings(followsRedirects, timeout, decompressesBody);
+    boolean follows =
+        Transports.readField(transport, "httpClient") instanceof HttpClient client
+            ? client.followRedirects() != HttpClient.Redirect.NEVER
+            : followsRedirects;
+    return new CallSettings(follows, timeout, decompressesBody);
   }
 
   CallSettings withDecompression(boolean isEnabled) {

@@ -2,6 +2,7 @@ package dev.pulsecache.spring.client;
 
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.ApplicationBridge;
+import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
@@ -91,7 +92,8 @@ public final class ClusterCalls {
    * Returns whether {@code pulse.trusted-calls} states that {@code transport} changes no request.
    */
   public boolean isDeclaredTransport(Object transport) {
-    return node.codePolicy.trustsMember(transport.getClass().getName() + ".*");
+    return node.codePolicy.trustsMember(
+        ApplicationCode.getSourceClassName(transport.getClass()) + ".*");
   }
 
   /** Logs, once for each class, that {@code transport} keeps a call to {@code uri} from a link. */
@@ -100,9 +102,10 @@ public final class ClusterCalls {
       logger.warn(
           "A call to the service {} is plain HTTP, which is not tracked and needs that host name to"
               + " resolve, because its client may add headers, which a link would skip. Add them in"
-              + " an interceptor instead. If it adds none, add \"{}.*\" to pulse.trusted-calls.",
+              + " an interceptor instead, and give a Feign.builder() the starter's capability before"
+              + " any other. If the client adds none, add \"{}.*\" to pulse.trusted-calls.",
           uri.getAuthority(),
-          transport.getClass().getName());
+          ApplicationCode.getSourceClassName(transport.getClass()));
     }
   }
 

@@ -71,7 +71,7 @@ public record RestClientRouter(
     CallSettings settings =
         calls
             .getDefaultSettings()
-            .withReadTimeoutOf(factory)
+            .withOptionsOf(factory)
             .withDecompression(!(factory instanceof SimpleClientHttpRequestFactory));
     return (uri, method) -> new LinkRequest(calls, settings, uri, method);
   }

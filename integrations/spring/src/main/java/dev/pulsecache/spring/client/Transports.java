@@ -5,11 +5,11 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 
 /** Inspects Spring's client builders, request factories and connectors, which have no getters. */
-final class Transports {
+public final class Transports {
   private Transports() {}
 
   /** Returns null if {@code owner} has no field {@code name}. */
-  static @Nullable Object readField(Object owner, String name) {
+  public static @Nullable Object readField(Object owner, String name) {
     var fields = new DirectFieldAccessor(owner);
     return fields.isReadableProperty(name) ? fields.getPropertyValue(name) : null;
   }

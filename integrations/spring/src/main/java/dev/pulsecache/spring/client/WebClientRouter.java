@@ -67,7 +67,7 @@ public record WebClientRouter(
             || (isJdkConnector && Transports.hasStatelessJdkClient(connector))
             || calls.isDeclaredTransport(connector);
     CallSettings settings =
-        calls.getDefaultSettings().withReadTimeoutOf(connector).withDecompression(!isJdkConnector);
+        calls.getDefaultSettings().withOptionsOf(connector).withDecompression(!isJdkConnector);
     builder.clientConnector(new WebClientRouter(calls, connector, isReplaceable ? settings : null));
   }
 
