@@ -139,7 +139,8 @@ final class StoreCommand {
       ShardConfig shard = shards.get(shardIndex);
       if (trustStoppedLocalShard(shard)) {
         System.out.printf(
-            "The next start of shard %d uses its data directories as they are.%n", shardIndex);
+            "The next start of shard %d uses its data directories as they are. If it has replicas on other hosts, run this there too.%n",
+            shardIndex);
       } else if (AcceptLossRoute.acceptLoss(client, shard)) {
         System.out.printf("Shard %d continues with its most advanced disk.%n", shardIndex);
       } else {

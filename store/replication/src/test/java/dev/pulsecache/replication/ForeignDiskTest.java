@@ -53,19 +53,16 @@ class ForeignDiskTest extends GroupTestBase {
   @ValueSource(booleans = {false, true})
   void discardsACloneWhileItsPeersRun(boolean restartsPeers) throws IOException {
     group.startAll();
+    group.writeValues("acknowledged");
+    group.waitForValues("acknowledged");
     group.stopReplica("c");
     cloneGroup();
-    group.startAll();
-    if (restartsPeers) {
-      for (String id : List.of("a", "b")) {
-        group.stopReplica(id);
-        group.startAll();
-      }
+    for (String id : restartsPeers ? List.of("a", "b") : List.<String>of()) {
+      group.stopReplica(id);
+      TestGroup.waitUntil(group.startReplica(id).log::isReady);
     }
     group.writeValues("acknowledged");
-    group.stopReplica("c");
     mountOtherDisks(List.of("c"));
-    Files.delete(group.getSyncRecordFile("c"));
 
     group.startAll();
 
@@ -163,13 +160,17 @@ class ForeignDiskTest extends GroupTestBase {
       other.makeLeader(id);
       other.writeValues("foreign");
     }
-    other.waitForValues("foreign");
+    TestGroup.waitUntil(
+        () ->
+            other.getReplicas().stream()
+                .allMatch(replica -> replica.stateMachine.getValues().contains("foreign")));
     other.stopAll();
   }
 
   private void mountOtherDisks(List<String> ids) throws IOException {
     for (String id : ids) {
       group.restoreDisk(id, other.getDataDirectory(id));
+      Files.deleteIfExists(group.getSyncRecordFile(id)); // It would expose the disk by itself.
     }
   }
 

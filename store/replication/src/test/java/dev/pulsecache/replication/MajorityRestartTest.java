@@ -36,6 +36,28 @@ class MajorityRestartTest extends GroupTestBase {
   }
 
   @Test
+  void keepsItsProofIfItStopsJustAfterStoringAStartId() throws IOException {
+    group.hasSyncRecords = true;
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    group.stopReplica("c");
+    group.stopReplica("b");
+    // A directory in place of the start's next file makes its write fail.
+    Path obstacle = Files.createDirectory(group.getDataDirectory("b").resolve("starts.tmp"));
+    group.startReplica("b");
+    try (TestReplica failing = group.detachReplica("b")) {
+      TestGroup.waitUntil(failing.log.getTermination()::isCompletedExceptionally);
+    }
+    Files.delete(obstacle);
+
+    group.startReplica("b");
+
+    group.writeValues("second");
+    group.waitForValues("first", "second");
+  }
+
+  @Test
   void eachReplicaRestartsWhileAZoneIsDown() throws IOException {
     startFiveReplicas();
     long epoch = group.getReplica("a").log.getRecoveryEpoch();

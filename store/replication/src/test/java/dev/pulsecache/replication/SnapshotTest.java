@@ -4,6 +4,7 @@ import static dev.pulsecache.replication.TestGroup.createWait;
 import static dev.pulsecache.replication.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.protocol.HeapBytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,8 +70,8 @@ class SnapshotTest extends GroupTestBase {
 
   @Test
   void followerThatIsCatchingUpNeedsNoSecondSnapshot() throws IOException {
-    group.snapshotThresholdBytes = 16 << 20;
-    group.maxLogHeapBytes = 24 << 20;
+    group.snapshotThresholdBytes = 64 * HeapBytes.getArrayBytes(256 << 10);
+    group.maxLogHeapBytes = 96 * HeapBytes.getArrayBytes(256 << 10);
     for (String id : List.of("a", "b", "c")) {
       group.startReplica(id, new FixedSizeStateMachine());
     }

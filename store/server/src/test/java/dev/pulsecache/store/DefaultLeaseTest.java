@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class DefaultLeaseTest extends StoreScenario {
   @Test
   void writeMeetsTheStorefrontObjectiveWhenAHolderAndTheLeaderFail() {
-    cluster = TestApplication.startCluster(directory, 1, Map.of("lease", Map.of()));
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
     cluster.callUntilCached(READER, GET, "key");
     cluster.getNetwork().isolateProcess(READER);
     String leaderId = cluster.awaitLeaderId(0);

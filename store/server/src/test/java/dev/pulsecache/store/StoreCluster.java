@@ -112,8 +112,6 @@ public final class StoreCluster implements AutoCloseable {
         (name, count) -> services.put(name, Map.of("instances", describeProcesses(name, count))));
     this.directory = directory;
     fields = new HashMap<>(settings);
-    // A pause of the test's JVM must not suspend the results that a test expects to hit.
-    fields.putIfAbsent("lease", Map.of("duration", "4s"));
     fields.put("services", services);
     fields.put("store", Map.of("shards", listShards(shardCount)));
     config = ClusterFile.of(fields).getConfig();

@@ -24,6 +24,7 @@ class SpinModelTest {
   private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
   private static final Path EXIT_MODEL = Path.of("src/test/spin/exit.pml");
   private static final Path RECOVERY_MODEL = Path.of("src/test/spin/recovery.pml");
+  private static final Path HISTORY_MODEL = Path.of("src/test/spin/history.pml");
   private static final Path GROUP_MODEL = Path.of("src/test/spin/groups.pml");
 
   @TempDir Path workingDirectory;
@@ -350,6 +351,17 @@ class SpinModelTest {
   void proofThatOmitsTheMembersDecidesBothProposals() throws Exception {
     assertServesStaleValue(
         RECOVERY_MODEL, "-DWEAKEN_PROOF_COVERS_MEMBERS -DGROWTH -DSERIAL -DRESTARTABLE=3");
+  }
+
+  @Test
+  void historyModelHasNoCounterexample() throws Exception {
+    assertHasNoCounterexample(HISTORY_MODEL, "-DSTARTS=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOINED_ID -DSTARTS=4", "JOIN_AFTER_ROUNDS", "STORE_QUORUM_IDS"})
+  void weakenedHistoryMisjudgesADisk(String macros) throws Exception {
+    assertServesStaleValue(HISTORY_MODEL, "-DWEAKEN_" + macros);
   }
 
   private void assertHasNoCounterexample(Path model, String macros) throws Exception {

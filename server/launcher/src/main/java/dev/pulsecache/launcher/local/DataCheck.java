@@ -121,6 +121,9 @@ final class DataCheck {
   }
 
   private @Nullable Problem findProblem(ClusterConfig config, ReplicaConfig replica) {
+    if (DataDirectory.hasLossAcceptance(replica.dataDirectory())) {
+      return null;
+    }
     Problem problem = findLocationProblem(replica);
     if (problem != null) {
       return problem;

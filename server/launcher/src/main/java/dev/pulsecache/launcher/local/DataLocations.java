@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,12 +169,10 @@ final class DataLocations {
     }
   }
 
-  /** Makes the directory of a stopped replica its current one, whatever is known against it. */
-  void trustDirectory(ClusterConfig config, ReplicaConfig replica) throws IOException {
-    SyncRecord.deleteRecord(
-        SyncRecordLocation.getFile(config, replica, state), replica.dataDirectory());
+  /** Lets a stopped replica start on its directory, whatever is known against it. */
+  void acceptLoss(ReplicaConfig replica) throws IOException {
+    DataDirectory.recordLossAcceptance(replica.dataDirectory());
     if (DataDirectory.isInitialized(replica.dataDirectory())) {
-      DataDirectory.trustData(replica.dataDirectory());
       recordDirectory(replica, /* isCreated= */ true);
     }
   }
@@ -275,6 +274,7 @@ final class DataLocations {
               .formatted(state.root(), recordedRoot));
     }
     ClusterFile relocated = ClusterFile.read(state.getClusterFile()).mapPaths(this::relocatePath);
+    checkNotShared(relocated.getConfig());
     Map<String, Entry> moved = new TreeMap<>(entries);
     moved.replaceAll(
         (_, entry) -> entry.withPaths(entry.paths.stream().map(this::relocatePath).toList()));
@@ -282,6 +282,35 @@ final class DataLocations {
     entries.putAll(moved);
     recordedRoot = state.root();
     write();
+  }
+
+  /** Refuses a copy that would write to the directories of its original. */
+  private void checkNotShared(ClusterConfig config) throws IOException {
+    var original = new StateDirectory(recordedRoot);
+    if (!original.containsCluster() || Files.isSameFile(recordedRoot, state.root())) {
+      return;
+    }
+    List<Path> originalPaths =
+        listStorePaths(ClusterFile.read(original.getClusterFile()).getConfig());
+    List<Path> sharedPaths =
+        listStorePaths(config).stream().filter(originalPaths::contains).toList();
+    if (!sharedPaths.isEmpty()) {
+      throw new InvalidInputException(
+          "state directory %s is a copy of %s, and both list %s; copy those directories too, and list the copies in %s and %s"
+              .formatted(
+                  state.root(),
+                  recordedRoot,
+                  sharedPaths,
+                  state.getClusterFile(),
+                  state.getDataLocationsFile()));
+    }
+  }
+
+  private static List<Path> listStorePaths(ClusterConfig config) {
+    return Stream.concat(
+            listReplicas(config).stream().map(ReplicaConfig::dataDirectory),
+            Stream.ofNullable(config.store().syncRecordDirectory()))
+        .toList();
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.DrainRoutes;
 import dev.pulsecache.launcher.ProcessReport;
+import dev.pulsecache.replication.disk.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -283,10 +284,23 @@ public final class LocalCluster implements AutoCloseable {
           }
           DataLocations locations = DataLocations.load(state);
           config = ClusterFile.read(state.getClusterFile()).getConfig();
-          for (ReplicaConfig replica : config.store().shards().get(shard.index()).replicas()) {
-            if (options.isLocal(replica)) {
-              locations.trustDirectory(config, replica);
-            }
+          List<ReplicaConfig> replicas = config.store().shards().get(shard.index()).replicas();
+          List<ReplicaConfig> local = replicas.stream().filter(options::isLocal).toList();
+          if (local.isEmpty()) {
+            throw new InvalidInputException(
+                "state directory %s has no replica of shard %d; pass --config instead of --state-dir"
+                    .formatted(state.root(), shard.index()));
+          }
+          if (local.equals(replicas)
+              && local.stream()
+                  .map(ReplicaConfig::dataDirectory)
+                  .noneMatch(DataDirectory::isInitialized)) {
+            throw new InvalidInputException(
+                "no data directory of shard %d has data, so there is no disk to continue with"
+                    .formatted(shard.index()));
+          }
+          for (ReplicaConfig replica : local) {
+            locations.acceptLoss(replica);
           }
           return true;
         });

@@ -71,6 +71,20 @@ final class DataLocationsTest {
   }
 
   @Test
+  void refusesACopyThatSharesADirectoryWithItsOriginal() throws IOException {
+    Path disk = listDirectories(original).getFirst();
+    ClusterFile replaced =
+        original.mapPaths(path -> path.equals(disk) ? moveToNewDisk(path) : path);
+    replaced.write(state.getClusterFile());
+    runReplicas(replaced);
+    Path copy = directory.resolve("project/rehearsal");
+    StateDirectoryTest.copyDirectory(state.root(), copy);
+
+    assertThatThrownBy(() -> DataLocations.load(StateDirectory.create(copy)))
+        .hasMessageContainingAll("is a copy of", moveToNewDisk(disk).toString());
+  }
+
+  @Test
   void keepsReplacementDisksAndRefusesTheOldOnes() throws IOException {
     ClusterFile replaced = original;
     for (Path disk : listDirectories(original)) {

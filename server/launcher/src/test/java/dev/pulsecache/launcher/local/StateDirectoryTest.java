@@ -137,6 +137,26 @@ final class StateDirectoryTest {
     runProject(file);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesWithOneDirectoryOnceTheLossIsAccepted(boolean leavesMountPoints) throws Exception {
+    Path file = writeProject(directory);
+    runProject(file);
+
+    try (var cluster = LocalCluster.open(directory.resolve(".pulse"))) {
+      var shard = cluster.getConfig().store().shards().getFirst();
+      for (var replica : shard.replicas().subList(1, 3)) {
+        Directories.deleteRecursively(replica.dataDirectory());
+        if (leavesMountPoints) {
+          Files.createDirectory(replica.dataDirectory());
+        }
+      }
+      assertThat(cluster.trustStoppedShard(shard)).isTrue();
+    }
+
+    runProject(file);
+  }
+
   @Test
   void addsARemovedShardWithItsListedDirectories() throws Exception {
     ClusterFile counts = ClusterFile.parse("store: {shards: 2}");

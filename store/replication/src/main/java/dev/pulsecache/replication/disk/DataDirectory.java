@@ -38,6 +38,7 @@ public final class DataDirectory implements Closeable {
   private static final String SUPERSEDED_PREFIX = "superseded-";
   private static final String ID_FILE_NAME = "directory-id";
   private static final String INCOMPLETE_FILE_NAME = "incomplete";
+  private static final String ACCEPTANCE_FILE_NAME = "accepts-loss";
   private static final String JOINED_FILE_NAME = "joined";
   private static final String CHECKSUM_KEY = "crc32c=";
   private static final String MEMBERS_KEY = "members=";
@@ -131,9 +132,15 @@ public final class DataDirectory implements Closeable {
     syncPath(path);
   }
 
-  /** Makes the data of the stopped replica in {@code path} count as complete. */
-  public static void trustData(Path path) throws IOException {
-    Files.deleteIfExists(path.resolve(INCOMPLETE_FILE_NAME));
+  /** Makes the stopped replica in {@code path} accept a loss, until it has caught up. */
+  public static void recordLossAcceptance(Path path) throws IOException {
+    createDirectoryDurably(path);
+    syncPath(Files.write(path.resolve(ACCEPTANCE_FILE_NAME), new byte[0]));
+    syncPath(path);
+  }
+
+  public static boolean hasLossAcceptance(Path path) {
+    return Files.exists(path.resolve(ACCEPTANCE_FILE_NAME));
   }
 
   /** Returns the file whose presence says that this replica has lost its data or never had any. */
@@ -147,8 +154,10 @@ public final class DataDirectory implements Closeable {
 
   /** Records that this replica has caught up with its group. */
   public void markComplete() throws IOException {
-    if (Files.deleteIfExists(getIncompleteMarker())) {
-      syncPath(path);
+    for (Path marker : List.of(getIncompleteMarker(), resolveFile(ACCEPTANCE_FILE_NAME))) {
+      if (Files.deleteIfExists(marker)) {
+        syncPath(path);
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -64,7 +65,9 @@ public final class DiskProof implements Closeable {
         .anyMatch(position::isBefore)) {
       return Finding.BEHIND;
     }
-    return proven == null ? Finding.UNKNOWN : Finding.PROVEN;
+    return proven != null && isOwnFile(getFile(startIds), directory.getLocation())
+        ? Finding.PROVEN
+        : Finding.UNKNOWN;
   }
 
   /** Creates the file, unless this process has. A failure only costs the next start its proof. */
@@ -112,13 +115,13 @@ public final class DiskProof implements Closeable {
 
   /** Deletes what the stopped replica of {@code dataDirectory} has left in the host's memory. */
   public static void deleteFiles(Path dataDirectory) throws IOException {
-    Files.deleteIfExists(getLink(dataDirectory));
-    deleteFile(DataDirectory.readLocalStartIds(dataDirectory));
+    deleteFile(DataDirectory.readLocalStartIds(dataDirectory), dataDirectory);
+    var _ = getLink(dataDirectory).toFile().delete();
   }
 
   /** Deletes the file of an earlier start, which the peers no longer accept. */
-  static void deleteFile(StartIds previousIds) {
-    if (!previousIds.localIds().isEmpty()) {
+  static void deleteFile(StartIds previousIds, Path dataDirectory) throws IOException {
+    if (!previousIds.localIds().isEmpty() && isOwnFile(getFile(previousIds), dataDirectory)) {
       var _ = getFile(previousIds).toFile().delete();
     }
   }
@@ -128,6 +131,16 @@ public final class DiskProof implements Closeable {
       ByteBuffer content = ByteBuffer.allocate(SyncPosition.BYTES);
       position.writeTo(content);
       channel.write(content.flip(), 0);
+    }
+  }
+
+  /** A copy on the same host has the original's start id. A file without a link is of either. */
+  private static boolean isOwnFile(Path file, Path dataDirectory) throws IOException {
+    Path link = getLink(dataDirectory);
+    try {
+      return Files.getAttribute(file, "unix:nlink").equals(1) || Files.isSameFile(file, link);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.HeapBytes;
 import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.StateMachine;
@@ -27,9 +28,6 @@ final class LogCompactor {
 
   /** The approximate heap size of an entry without its data. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
-
-  /** A collector may give a larger array whole regions or pages, at most twice its length. */
-  private static final int MAX_PACKED_ARRAY_BYTES = 256 << 10;
 
   /** Entries of this size grow the log too slowly to matter, so a full log accepts them. */
   private static final int MAX_EXEMPT_BYTES = 4096;
@@ -170,6 +168,6 @@ final class LogCompactor {
   }
 
   private static long getHeapBytes(byte[] data) {
-    return ENTRY_OVERHEAD_BYTES + (data.length > MAX_PACKED_ARRAY_BYTES ? 2L : 1L) * data.length;
+    return ENTRY_OVERHEAD_BYTES + HeapBytes.getArrayBytes(data.length);
   }
 }

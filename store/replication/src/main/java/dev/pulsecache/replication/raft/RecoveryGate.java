@@ -60,6 +60,7 @@ final class RecoveryGate {
   private final Recovery recovery;
   private final SyncRecord.Comparison syncRecord;
   private final boolean keepsProof;
+  private final boolean wasToldToAcceptLoss;
   private final IncarnationHandshake registration;
   private final TaskRunner.Task dataReset;
   private final VersionAdoption versions;
@@ -68,6 +69,7 @@ final class RecoveryGate {
   private @Nullable LogTail logTail;
   private boolean quarantined;
   private boolean hasProof;
+  private DiskEvidence.Verdict lastVerdict = DiskEvidence.Verdict.UNDECIDED;
   private volatile boolean recovered;
   private long tickCount;
   private long acceptanceEndTick;
@@ -121,6 +123,7 @@ final class RecoveryGate {
         new IncarnationHandshake(
             localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
+    wasToldToAcceptLoss = DataDirectory.hasLossAcceptance(settings.dataDirectory());
     quarantined = directory.hasQuarantinedFiles();
   }
 
@@ -472,7 +475,8 @@ final class RecoveryGate {
   }
 
   private void verifyLocalData(DiskEvidence evidence) throws IOException {
-    switch (evidence.decideVerdict()) {
+    lastVerdict = evidence.decideVerdict();
+    switch (lastVerdict) {
       case CURRENT -> {}
       case INCOMPLETE -> {
         logger.warn(
@@ -554,7 +558,9 @@ final class RecoveryGate {
         storage.getPeerIndexes(),
         isProven(),
         isGrowing(),
-        recovery.isLossAccepted() || tickCount < acceptanceEndTick,
+        recovery.isLossAccepted()
+            || tickCount < acceptanceEndTick
+            || (wasToldToAcceptLoss && !recovered),
         commits.getIndex());
   }
 
@@ -577,12 +583,14 @@ final class RecoveryGate {
               + " None was changed. Find out which are current. Stop the other replicas, and mount their current directories, or move theirs away",
           localId,
           String.join("; ", conflicts));
-    } else if (!unverifiedIds.isEmpty()) {
+    } else if (lastVerdict == DiskEvidence.Verdict.CONFLICTING) {
       logger.error(
-          "{} cannot recover: the data of {} is unknown to the other replicas, and may be newer than theirs."
-              + " Restore the current data directories, or move those that are outdated away",
-          localId,
-          unverifiedIds);
+          "{} cannot recover: its log and those of its peers do not continue each other, and either may be the current one."
+              + " None was changed. Find out which are current. Stop the other replicas, and mount their current directories, or move theirs away",
+          localId);
+    } else if (!unverifiedIds.isEmpty()) {
+      logger.warn(
+          "{} waits until {} have verified their data; their logs say why", localId, unverifiedIds);
     } else if (recovery.isGroupEmpty()) {
       logger.error(
           "{} does not serve, because the data directories of all replicas of its shard are empty."

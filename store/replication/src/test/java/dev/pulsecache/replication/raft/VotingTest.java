@@ -25,7 +25,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +149,31 @@ class VotingTest {
     assertThat(peerC.hasLeader).isEqualTo(!isRestarted);
   }
 
+  /** A follower with a snapshot of another history acknowledges that snapshot's index. */
+  @Test
+  void countsNoAcknowledgementBeyondItsLog() throws IOException {
+    startPeers("a", "b", "c");
+    peerA.grantsPreVotes = true;
+    peerA.voteRequestListener = peerA::grantVote;
+    var commitIndexes = new CopyOnWriteArrayList<Long>();
+    peerA.appendListener =
+        request -> {
+          commitIndexes.add(request.getCommitIndex());
+          peerA.sendRaftMessage(
+              RaftModels.FACTORY
+                  .createAppendEntriesSuccessResponseBuilder()
+                  .setTerm(request.getTerm())
+                  .setLastLogIndex(1000)
+                  .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+                  .build());
+        };
+
+    group.startReplica("b");
+
+    TestGroup.waitUntil(() -> commitIndexes.size() > 5);
+    assertThat(commitIndexes).containsOnly(0L);
+  }
+
   private final class ScriptedPeer implements PeerNetwork.Listener {
     private final ReplicaSettings settings;
     private final PeerNetwork network;
@@ -157,6 +184,7 @@ class VotingTest {
     private volatile boolean grantsPreVotes;
     private volatile boolean hasLeader;
     private volatile IntConsumer voteRequestListener = _ -> {};
+    private volatile Consumer<AppendEntriesRequest> appendListener = _ -> {};
     private volatile int term;
     private volatile int preVoteRefusalTerm;
     private volatile int lastPreVoteTerm;
@@ -200,7 +228,8 @@ class VotingTest {
         sendStatus(round);
       } else if (message instanceof PeerMessage.Raft(_, _, VoteRequest request, _)) {
         voteRequestListener.accept(request.getTerm());
-      } else if (message instanceof PeerMessage.Raft(_, _, AppendEntriesRequest _, _)) {
+      } else if (message instanceof PeerMessage.Raft(_, _, AppendEntriesRequest request, _)) {
+        appendListener.accept(request);
         hasLeader = true;
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response, _)) {
         votes.get(response.getTerm()).complete(response.isGranted());
