@@ -67,7 +67,7 @@ an update has no such place. So the client encodes the new form, and converts it
 cannot tell an unfinalized store from an unknown one. In place of a write that needs stamps it sends one with no operation, which every release refuses without effect, and the
 answer shows the version.
 
-Two protections are absent until finalization, because their detectors are gone: those of a custom codec's JSON fields, and of an argument that lacks a field.
+Two protections were absent until finalization, because their detectors were gone: those of a custom codec's JSON fields, and of an argument that lacks a field. They were [restored later](bugs/unstamped-row-loses-field.md).
 
 ## Cost
 
@@ -89,7 +89,7 @@ The first version passed every scalar other than a string or an integer through 
 
 ## What remains
 
-A change that no Java type shows still needs a version from the user: another format or unit, `Codec.bytes()`, a sidecar's JSON, or an undeclared subtype.
+A change that no Java type shows still needs a version from the user: another format or unit, `Codec.bytes()`, a sidecar's JSON, or an undeclared subtype. [Builds](row-builds.md) later covered the JSON among these.
 
 The check first accepted any writer that preserved a number's value. A model tester showed that a `double` writer then turns `5` into `5.0`, which the
 `int` version cannot decode, and drops a `BigDecimal`'s scale. A writer must now reproduce the stored text, so the numeric comparison is deleted.

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that an untyped field or a custom codec would change is refused. */
 class ChangedValueTest {
@@ -95,6 +96,39 @@ class ChangedValueTest {
     public Search decode(byte[] bytes) {
       return new Search(new String(bytes, UTF_8), 0);
     }
+  }
+
+  record Query(String text, int limit) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Query query && text.equals(query.text);
+    }
+
+    @Override
+    public int hashCode() {
+      return text.hashCode();
+    }
+  }
+
+  static final class QueryCodec implements Codec<Query> {
+    @Override
+    public byte[] encode(Query query) {
+      return query.text.getBytes(UTF_8);
+    }
+
+    @Override
+    public Query decode(byte[] bytes) {
+      return new Query(new String(bytes, UTF_8), 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An equals that ignores a field hides its loss",
+      withExceptions = AssertionError.class)
+  void refusesLossThatEqualsIgnores() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> JsonCodec.encodeArgument(new QueryCodec(), new Query("cake", 5)));
   }
 
   @Test

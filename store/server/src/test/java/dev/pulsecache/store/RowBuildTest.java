@@ -163,6 +163,19 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The builds of different services have no order",
+      withExceptions = AssertionError.class)
+  void otherServiceRemovesNoMemberThatItDoesNotKnow() {
+    startStore();
+    startBuild(WRITER, "billing", "old");
+    startBuild(READER, "app", "new");
+    putProduct(READER, "cake", CAKE);
+
+    assertOldBuildKeepsAllergens();
+  }
+
+  @Test
   @ExpectedToFail(value = "Binary content shows no members", withExceptions = AssertionError.class)
   void earlierBuildRemovesNoFieldOfBinaryRow() {
     startStore();

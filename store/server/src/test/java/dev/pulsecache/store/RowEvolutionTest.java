@@ -213,6 +213,26 @@ final class RowEvolutionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A changed value under another key looks like an unrelated row",
+      withExceptions = AssertionError.class)
+  void putOfChangedValueUnderAnotherKeyAfterDeleteKeepsNewField() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("source"), new NewUser(1, "a"));
+          OldUser user = store.get(OLD_USERS.getKey("source")).orElseThrow();
+          store.delete(OLD_USERS.getKey("source"));
+          store.put(OLD_USERS.getKey("target"), new OldUser(user.visits() + 1));
+        });
+
+    NewUser moved =
+        cluster.evaluate(
+            "app-0", context -> context.getStore().get(NEW_USERS.getKey("target")).orElseThrow());
+
+    assertThat(moved.email()).isEqualTo("a");
+  }
+
+  @Test
   void oldVersionReadsChangesAndDeletesRowThatItDoesNotMove() {
     Key<OldUser> key = OLD_USERS.getKey("deleted");
     runWithStore(

@@ -58,7 +58,7 @@ public final class WritePipeline {
 
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 
-  /** Parsing this much of stored rows takes 2 ms, or 100 ms for the slowest types. */
+  /** Parsing this much of stored rows takes a few milliseconds for common types. */
   private static final int MAX_PARSED_BYTES_PER_ITERATION = 256 << 10;
 
   static final WriteReply QUEUE_FULL =
