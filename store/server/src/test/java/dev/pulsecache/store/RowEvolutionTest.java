@@ -233,6 +233,21 @@ final class RowEvolutionTest {
   }
 
   @Test
+  void putAfterFailedDeleteKeepsCurrentValueOfNewField() {
+    Key<OldUser> key = OLD_USERS.getKey("contended");
+    Key<NewUser> newKey = NEW_USERS.getKey("contended");
+    runWithStore(
+        store -> {
+          store.put(newKey, new NewUser(1, "a"));
+          OldUser outdated = store.get(key).orElseThrow();
+          runWithStore(other -> other.put(newKey, new NewUser(2, "b")));
+          assertThat(store.commit(new Batch().expect(key, outdated).delete(key))).isFalse();
+          store.put(key, new OldUser(3));
+          assertThat(store.get(newKey)).hasValue(new NewUser(3, "b"));
+        });
+  }
+
+  @Test
   void oldVersionReadsChangesAndDeletesRowThatItDoesNotMove() {
     Key<OldUser> key = OLD_USERS.getKey("deleted");
     runWithStore(

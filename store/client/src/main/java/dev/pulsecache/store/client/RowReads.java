@@ -43,8 +43,10 @@ final class RowReads {
   <V> void recordRow(Key<V> key, byte[] stored, V value) {
     recordKey(key);
     PartialRow row = PartialRow.findPartialRow(key.getTable(), stored, value);
-    if (row != null) {
-      synchronized (this) {
+    synchronized (this) {
+      if (row == null) {
+        partialRows.remove(key);
+      } else {
         partialRows.put(key, row);
       }
     }
@@ -88,6 +90,13 @@ final class RowReads {
     List<Batch.Operation> completed = operations.stream().map(this::restoreFields).toList();
     deletedKeys.forEach(this::recordDelete);
     return completed;
+  }
+
+  /** Records that a batch has had no effect, so that no later put gets outdated fields. */
+  synchronized void cancelDeletes(List<Batch.Operation> operations) {
+    if (!deletedRowsByKey.isEmpty()) {
+      operations.forEach(operation -> deletedRowsByKey.remove(operation.key()));
+    }
   }
 
   private void checkDelete(Key<?> key, boolean isRecreated) {

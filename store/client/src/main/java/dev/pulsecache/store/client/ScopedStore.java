@@ -175,7 +175,14 @@ final class ScopedStore implements StoreWriter {
       return sequencer.startWrite(operations, () -> sendCommit(operations), null);
     }
     var commit = new RetriedCommit(this, operations);
-    return sequencer.startWrite(operations, commit::sendAttempt, commit);
+    CallFuture<Boolean> outcome = sequencer.startWrite(operations, commit::sendAttempt, commit);
+    return () -> {
+      boolean isApplied = outcome.join();
+      if (!isApplied) {
+        reads.cancelDeletes(operations);
+      }
+      return isApplied;
+    };
   }
 
   private List<Batch.Operation> addBuild(List<Batch.Operation> operations) {
