@@ -54,9 +54,10 @@ class ProxiedControllerTest {
 
   /** Has the name that Kotlin gives an internal function. */
   @RestController
-  @SuppressWarnings("IdentifierName")
+  @SuppressWarnings({"IdentifierName", "FieldCanBeFinal"})
   static class ConstantController {
     private final Integer vatPercent = Integer.valueOf("20");
+    private int netCents = 100;
 
     @GetMapping("/proxied/vat")
     private int getVat() {
@@ -66,7 +67,7 @@ class ProxiedControllerTest {
     @PulseCacheable
     @GetMapping("/proxied/gross")
     int getGrossCents$shop() {
-      return 100 + vatPercent;
+      return netCents + vatPercent;
     }
   }
 

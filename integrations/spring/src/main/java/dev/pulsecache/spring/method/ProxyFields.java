@@ -6,8 +6,11 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -73,7 +76,7 @@ final class ProxyFields {
             .filter(ProxyFields::runsOnProxy)
             .toList();
     for (Method method : methods) {
-      if (isCallback(method)
+      if ((isCallback(method) && mayUseReceiver(method, fieldNames))
           || (method.getName().endsWith(DEFAULTS_SUFFIX)
               && mayUseField(method, fieldNames, methods))) {
         throw new IllegalStateException(
@@ -119,6 +122,23 @@ final class ProxyFields {
               && call.owner().name().equalsString(ownName)
               && proxyMethods.stream().map(Method::getName).anyMatch(call.name()::equalsString))) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code method} uses {@code this} other than to read a final field. */
+  private static boolean mayUseReceiver(Method method, List<String> fieldNames) {
+    boolean hasReceiver = false;
+    for (CodeElement element : readCode(method)) {
+      if (element instanceof Instruction) {
+        if (hasReceiver
+            && !(element instanceof FieldInstruction access
+                && access.opcode() == Opcode.GETFIELD
+                && !fieldNames.contains(access.name().stringValue()))) {
+          return true;
+        }
+        hasReceiver = element instanceof LoadInstruction load && load.slot() == 0;
       }
     }
     return false;
