@@ -29,12 +29,17 @@ Two builds that start together, as in a new cluster, have a random order. So a b
 Otherwise neither may remove the other's members.
 
 Services are deployed independently, so their builds have no order. Backups omit `pulse.builds`, and therefore the builds in stamps, which also keeps their format.
-A build that cannot register within 2 s counts as the earliest until it has, so that no shard's writes depend on another shard.
+
+A model tester broke three parts of the first version:
+
+- A build registered at its first such write, so one that had written none counted as new after a rollback. It now registers when it starts.
+- A build that could not register wrote as the earliest one, and lost its members. Its puts of such rows are now refused until it has registered.
+- The comparison was the custom codecs' filter for possible removals, which refused any change of a list with unequal elements. It now counts only members that no removed object explains.
 
 ## Cost
 
 - 16 more bytes per such row on disk, from cluster version 3. Rows share their stamp on the heap.
-- One read per process, at its first such write or at a sidecar's declaration, and one small row per build, which is never deleted.
+- One read per start of an instance or declaration of a sidecar, and one small row per build, which is never deleted.
 - The leader parses both values only for a writer that is not the same build or a later one.
 - An old instance gets 503 when it removes a member, even an ordinary map entry, from a row that the new build has written. After a rollback that lasts
   until the table's version is raised or a new build is deployed. We prefer that to a silent loss.

@@ -1,8 +1,7 @@
-# A replaced nested record inherited the fields of a newer version
+# A replaced nested record inherits the fields of a newer version
 
 - **Found by:** a model tester, as a lead.
 - **Symptom:** An old version replaced product a by product b in a row, and `gift=true` moved to b.
-- **Cause:** The merge matches nested objects by position.
-- **Fix:** The write is refused if the object has several declared fields and none keeps its value.
-- **Test:** `RowVersionsTest.refusesToGiveUndeclaredFieldToAnotherObject`
-- **Cost:** An old version cannot change all fields of such an object at once. A replacement that shares one value still looks like a change, and remains open.
+- **Cause:** The merge matches nested objects by position, and the store receives the same bytes for a replacement and for a change.
+- **Fix:** None. We refused the write if all of several declared fields changed. A model tester showed that an old version could then not move a `Position(latitude, longitude)`, even after a rollback, while a replacement that shares one value still passed. That fix was undone.
+- **Test:** `RowVersionsTest.refusesToGiveUndeclaredFieldToAnotherObject` is expected to fail.

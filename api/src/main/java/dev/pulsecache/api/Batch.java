@@ -22,8 +22,13 @@ public final class Batch {
   /** Cancels the batch unless the row holds {@code value}. */
   public record Expect(Key<?> key, byte @Nullable [] value) implements Operation {}
 
-  /** Replaces or deletes the row. */
-  public record Put(Key<?> key, byte @Nullable [] value, RowWriter writer) implements Operation {
+  /** Replaces or deletes the row. {@code source} is the object that {@code value} encodes. */
+  public record Put(Key<?> key, byte @Nullable [] value, RowWriter writer, @Nullable Object source)
+      implements Operation {
+    public Put(Key<?> key, byte @Nullable [] value, RowWriter writer) {
+      this(key, value, writer, null);
+    }
+
     /** Creates a put that describes no type, as a delete needs none. */
     public Put(Key<?> key, byte @Nullable [] value) {
       this(key, value, key.getTable().getRowType().createDeleter());
@@ -50,13 +55,18 @@ public final class Batch {
   @CanIgnoreReturnValue
   public <V> Batch expect(Key<V> key, @Nullable V expected) {
     return add(
-        new Expect(key, expected == null ? null : key.getTable().getCodec().encode(expected)));
+        new Expect(
+            key,
+            expected == null
+                ? null
+                : JsonCodec.encodeExpectation(key.getTable().getCodec(), expected)));
   }
 
   @CanIgnoreReturnValue
   public <V> Batch put(Key<V> key, V value) {
     byte[] encoded = JsonCodec.encodeRow(key.getTable().getCodec(), value);
-    return add(new Put(key, encoded, key.getTable().getRowType().createWriter(value, encoded)));
+    return add(
+        new Put(key, encoded, key.getTable().getRowType().createWriter(value, encoded), value));
   }
 
   @CanIgnoreReturnValue

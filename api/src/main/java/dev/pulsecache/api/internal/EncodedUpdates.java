@@ -94,12 +94,17 @@ public final class EncodedUpdates {
     RowType<V> rowType = function.table().getRowType();
     rowType.checkRow(storedStamp, stored);
     A decodedArgument = decodeArgument(function, argument, argumentFingerprint);
-    Update<V, R> update =
-        function
-            .body()
-            .apply(Optional.ofNullable(stored).map(rowType.getCodec()::decode), decodedArgument);
-    byte[] result = function.resultCodec().encode(update.result());
+    Optional<V> current = Optional.ofNullable(stored).map(rowType.getCodec()::decode);
+    Update<V, R> update = function.body().apply(current, decodedArgument);
     V value = update.value();
+    // A deleted row that is returned keeps the fields of other versions.
+    byte[] result =
+        stored != null
+                && value == null
+                && isSameObject(current.orElse(null), update.result())
+                && returnsRowType(function)
+            ? stored
+            : function.resultCodec().encode(update.result());
     Outcome outcome =
         value == null
             ? new Outcome(null, RowStamp.NONE, result)
@@ -111,6 +116,18 @@ public final class EncodedUpdates {
           function.name(), function.argumentCodec(), argument, stored, outcome.value());
     }
     return outcome;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSameObject(@Nullable Object row, @Nullable Object result) {
+    return row == result;
+  }
+
+  /** Returns whether the default codec encodes both the rows and the results, as one type. */
+  public static boolean returnsRowType(UpdateFunction<?, ?, ?> function) {
+    return function.table().getCodec() instanceof JsonCodec<?> rows
+        && function.resultCodec() instanceof JsonCodec<?> results
+        && rows.getType().equals(results.getType());
   }
 
   private static <V> Outcome replaceRow(

@@ -60,6 +60,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private static final String VALUE_PARAMETER = "value";
 
   private final ObjectReader reader;
+  private final ObjectReader rowReader;
   private final ObjectReader strictReader;
   private final ObjectWriter writer;
   private final ObjectWriter argumentWriter;
@@ -72,6 +73,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
   private final boolean isMapType;
+  private final @Nullable RenameMarks renameMarks;
   private final @Nullable SkippedFields skippedFields;
   private final Map<String, Parameter> parametersByName = new LinkedHashMap<>();
 
@@ -85,10 +87,9 @@ public final class JsonCodec<T> implements Codec<T> {
     plainFacts = PlainTypes.findFacts(CanonicalJson.MAPPER.constructType(type));
     JsonMapper mapper = plainFacts == null ? CanonicalJson.MAPPER : PlainJson.MAPPER;
     skippedFields = schema == null ? null : inspector.createSkippedFields(schema);
-    reader =
-        skippedFields == null
-            ? mapper.readerFor(type)
-            : mapper.readerFor(type).withHandler(skippedFields);
+    rowReader = mapper.readerFor(type);
+    reader = skippedFields == null ? rowReader : rowReader.withHandler(skippedFields);
+    renameMarks = schema == null ? null : new RenameMarks(schema);
     strictReader = MAPPER.readerFor(type);
     writer = mapper.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
@@ -225,8 +226,19 @@ public final class JsonCodec<T> implements Codec<T> {
   /** Encodes the value of a row. Unlike {@link #encode}, it checks the classes of open subtypes. */
   public static <V> byte[] encodeRow(Codec<V> codec, V value) {
     return codec instanceof JsonCodec<V> json && json.plainFacts == null
-        ? json.encodeState(json.writer, value, json::checkRowClass).bytes()
+        ? markRenames(json, json.encodeState(json.writer, value, json::checkRowClass).bytes())
         : CustomRoundTrips.encodeChecked(codec, value);
+  }
+
+  /** Returns the bytes that {@link #encodeRow} does, without the checks that only a write needs. */
+  public static <V> byte[] encodeExpectation(Codec<V> codec, V value) {
+    return markRenames(codec, codec.encode(value));
+  }
+
+  static byte[] markRenames(Codec<?> codec, byte[] encoded) {
+    return codec instanceof JsonCodec<?> json && json.renameMarks != null
+        ? json.renameMarks.appendMarks(encoded)
+        : encoded;
   }
 
   /** The fingerprint covers the declared classes, and the schema those with a class name as id. */
@@ -338,7 +350,21 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
-    return decodeChecked(bytes, /* isRequest= */ false);
+    if (renameMarks != null) {
+      renameMarks.checkRow(bytes, getType().getRawClass());
+    }
+    return readValue(rowReader, bytes);
+  }
+
+  /**
+   * Decodes a handler's response.
+   *
+   * @throws TypeConflictException if the handler's type seems to have renamed a field
+   */
+  public static <R> R decodeResponse(Codec<R> codec, byte[] bytes) {
+    return codec instanceof JsonCodec<R> json
+        ? json.decodeChecked(bytes, /* isRequest= */ false)
+        : codec.decode(bytes);
   }
 
   /**

@@ -45,15 +45,18 @@ public final class PartialRow {
 
   /** Returns what a put of the unchanged value writes, or null if the codec refuses that value. */
   public byte @Nullable [] encodeDeclaredFields() {
-    return CustomFields.tryReencode(table.getCodec(), stored);
+    byte[] declared = CustomFields.tryReencode(table.getCodec(), stored);
+    return declared == null ? null : JsonCodec.markRenames(table.getCodec(), declared);
   }
 
-  /** Returns {@code replacement} with the row's unknown fields, as far as they can be placed. */
-  public byte[] mergeInto(byte[] replacement) {
+  /**
+   * Returns {@code replacement} with the row's unknown fields, or null if they have no position.
+   */
+  public byte @Nullable [] mergeInto(byte[] replacement) {
     try {
       return schema.mergeUnknownFields(stored, replacement);
     } catch (TypeConflictException e) {
-      return replacement; // The row is already deleted, so a refusal would lose all of it.
+      return null;
     }
   }
 

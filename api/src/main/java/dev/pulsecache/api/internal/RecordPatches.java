@@ -11,6 +11,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -229,8 +230,8 @@ public final class RecordPatches {
 
   /** The instructions of one method. */
   private static final class Code {
-    /** A load, an accessor and the call of {@code isPresent} follow a defensive null test. */
-    private static final int MAX_TEST_DISTANCE = 3;
+    /** So many instructions may load the operands of the call that a null test guards. */
+    private static final int MAX_TEST_DISTANCE = 10;
 
     final List<Instruction> instructions = new ArrayList<>();
     private final Map<Label, Integer> indexesByLabel = new HashMap<>();
@@ -253,6 +254,11 @@ public final class RecordPatches {
         return true;
       }
       for (int index = valueIndex; index < valueIndex + MAX_TEST_DISTANCE; index++) {
+        if (callsOptional(index, "ifPresent")) {
+          return index + 1 == nullIndex;
+        } else if (callsOptional(index, "orElse")) {
+          return pushSameValue(instructions.get(index - 1), instructions.get(nullIndex));
+        }
         boolean testsPresence = callsOptional(index, "isPresent");
         if (testsPresence || callsOptional(index, "isEmpty")) {
           return instructions.get(index + 1) instanceof BranchInstruction
@@ -260,6 +266,15 @@ public final class RecordPatches {
         }
       }
       return false;
+    }
+
+    private static boolean pushSameValue(Instruction left, Instruction right) {
+      return left instanceof ConstantInstruction constant
+          ? right instanceof ConstantInstruction other
+              && constant.constantValue().equals(other.constantValue())
+          : left instanceof LoadInstruction load
+              && right instanceof LoadInstruction otherLoad
+              && load.slot() == otherLoad.slot();
     }
 
     /** Returns the index that follows the branch at {@code index} if {@code condition} holds. */

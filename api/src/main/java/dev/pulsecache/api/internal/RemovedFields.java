@@ -51,6 +51,9 @@ final class RemovedFields {
    */
   private final IdentityHashMap<Node, Long> keptPathsByBean = new IdentityHashMap<>();
 
+  /** Those of the stored row if only certain removals count. */
+  private @Nullable FieldCounts certainCounts;
+
   private RemovedFields(RowSchema schema, int maxMemberCount) {
     this.schema = schema;
     this.maxMemberCount = maxMemberCount;
@@ -62,6 +65,22 @@ final class RemovedFields {
    */
   static @Nullable FieldPath findUnpermitted(RowSchema schema, byte[] stored, byte[] replacement) {
     List<Member> first = new RemovedFields(schema, 1).compareByPath(stored, null, replacement);
+    return first.isEmpty() ? null : first.getFirst().path;
+  }
+
+  /**
+   * Like {@link #findUnpermitted}, but returns only a path that has lost more members than the
+   * removal of whole objects explains.
+   */
+  static @Nullable FieldPath findCertainRemoval(
+      RowSchema schema, byte[] stored, byte[] replacement) {
+    var finder = new RemovedFields(schema, 1);
+    finder.certainCounts = FieldCounts.tryParse(stored);
+    FieldCounts counts = FieldCounts.tryParse(replacement);
+    List<Member> first =
+        counts == null
+            ? List.of()
+            : finder.readRow(stored, null, counts, /* mayHaveMoved= */ false);
     return first.isEmpty() ? null : first.getFirst().path;
   }
 
@@ -159,7 +178,10 @@ final class RemovedFields {
       FieldPath memberPath = path.appendName(parser.currentName());
       int memberCount = counts.countMembers(memberPath);
       if (parser.nextToken() != JsonToken.VALUE_NULL
-          && memberCount < objectCount
+          && (certainCounts == null
+              ? memberCount < objectCount
+              : certainCounts.countMembers(memberPath) - memberCount
+                  > Math.max(0, certainCounts.countObjects(path) - counts.countObjects(path)))
           && !(node instanceof Node.Bean)
           && members.size() < maxMemberCount
           && !schema.isRemovable(path.getWildcardHash())

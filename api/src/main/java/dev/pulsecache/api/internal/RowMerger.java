@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.pulsecache.api.internal.RowSchema.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Objects are matched by field name or map key. An array element has no identity, so it is
  * matched with one whose declared fields are equal. The write is refused if an object with unknown
  * fields may have been moved or modified instead of removed: if an object of its type is added
- * anywhere in the row, if its declared fields reappear at another position, or if they all change.
+ * anywhere in the row, or if its declared fields reappear at another position.
  */
 final class RowMerger {
   /** An object as the writer sees it. */
@@ -39,9 +38,6 @@ final class RowMerger {
 
   /** For those values, an unknown field that is stored at their position. */
   private final Map<DeclaredValue, String> unknownFields = new HashMap<>();
-
-  /** The number of objects around the current value. */
-  private int depth;
 
   RowMerger(RowSchema schema) {
     this.schema = schema;
@@ -69,16 +65,10 @@ final class RowMerger {
             && !removeUnknownFields(index, stored)
                 .equals(normalizeValue(index, replacement, /* keepsUnknown= */ true))) {
           String field = findOwnUnknownField(index, stored);
-          if (depth > 0 && isReplaced(index, stored, replacement)) {
-            refuseIfPresent(field);
-          }
           recordValue(oldValues, index, stored, field);
           recordValue(newValues, index, replacement, field);
         }
-        depth++;
-        Map<?, ?> merged = mergeObjects(node, storedFields, newFields);
-        depth--;
-        return merged;
+        return mergeObjects(node, storedFields, newFields);
       }
       if (stored instanceof List<?> storedElements && replacement instanceof List<?> elements) {
         int content = RowSchema.getElementIndex(node, elements);
@@ -96,14 +86,6 @@ final class RowMerger {
     recordRemoval(index, stored);
     recordAddition(index, replacement);
     return replacement;
-  }
-
-  /** Returns whether a bean has several declared fields, and none has kept its value. */
-  private boolean isReplaced(int index, Object stored, Object replacement) {
-    return removeUnknownFields(index, stored) instanceof Map<?, ?> oldFields
-        && removeUnknownFields(index, replacement) instanceof Map<?, ?> newFields
-        && oldFields.size() > 1
-        && Collections.disjoint(oldFields.entrySet(), newFields.entrySet());
   }
 
   private Map<?, ?> mergeObjects(Node node, Map<?, ?> stored, Map<?, ?> replacement) {

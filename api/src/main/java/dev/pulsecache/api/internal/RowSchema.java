@@ -42,6 +42,15 @@ public final class RowSchema {
       public Bean {
         namesByAlias = Objects.requireNonNullElse(namesByAlias, Map.of());
       }
+
+      /** Returns whether {@code object} lacks the declared field {@code name} and its aliases. */
+      boolean isMissing(String name, Map<?, ?> object) {
+        return fields.containsKey(name)
+            && !object.containsKey(name)
+            && namesByAlias.entrySet().stream()
+                .noneMatch(
+                    alias -> alias.getValue().equals(name) && object.containsKey(alias.getKey()));
+      }
     }
 
     /** A bean that decodes and encodes its undeclared fields itself. */
@@ -98,6 +107,10 @@ public final class RowSchema {
     return document.removablePaths() != null && document.removablePaths().contains(pathHash);
   }
 
+  List<Node> getNodes() {
+    return document.nodes();
+  }
+
   int getRootIndex() {
     return document.root();
   }
@@ -132,10 +145,14 @@ public final class RowSchema {
     } catch (JacksonException e) {
       return replacement; // The table had another codec.
     }
-    return JsonTrees.formatTree(
-        new RowMerger(this)
-            .mergeRow(
-                document.root(), JsonTrees.parseTree(stored), JsonTrees.parseTree(replacement)));
+    return RenameMarks.copyMarks(
+        replacement,
+        JsonTrees.formatTree(
+            new RowMerger(this)
+                .mergeRow(
+                    document.root(),
+                    JsonTrees.parseTree(stored),
+                    JsonTrees.parseTree(replacement))));
   }
 
   /** Throws {@link TypeConflictException} if decoding {@code json} would drop a field. */

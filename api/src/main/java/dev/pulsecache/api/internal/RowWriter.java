@@ -79,7 +79,7 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
       return stamp;
     }
     RowSchema fields = schema == null ? RowSchema.CUSTOM : SCHEMAS.getParsed(schema);
-    FieldPath removed = RemovedFields.findUnpermitted(fields, stored, replacement);
+    FieldPath removed = RemovedFields.findCertainRemoval(fields, stored, replacement);
     if (removed != null) {
       throw new TypeConflictException(
           ("the write removes the member '%s' from a row of table %s, which a later build of the"
@@ -89,7 +89,7 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
     }
     boolean addsMember =
         storedBuild.mayPredate(build)
-            && RemovedFields.findUnpermitted(fields, replacement, stored) != null;
+            && RemovedFields.findCertainRemoval(fields, replacement, stored) != null;
     return addsMember ? stamp : storedStamp;
   }
 

@@ -40,12 +40,12 @@ final class Singletons extends ValueDeserializerModifier {
     return Modifier.isPrivate(constructor.getModifiers()) && constructor.getParameterCount() == 0;
   }
 
-  /** Returns whether {@code value} is the one instance of its class. */
+  /** Returns whether {@code value} is the one instance of its class, and not only a default. */
   @SuppressWarnings("ReferenceEquality")
   static boolean isSingleton(Object value) {
     return INSTANCE_FIELDS
         .get(value.getClass())
-        .filter(field -> getInstance(field) == value)
+        .filter(field -> field.getName().equals("INSTANCE") && getInstance(field) == value)
         .isPresent();
   }
 

@@ -14,12 +14,13 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.DeserializationProblemHandler;
 
 /**
- * Refuses JSON of another version that would decode to a wrong value because a field is skipped.
- * That is so if the object also lacks a field of the same JSON type, which may be the same one
- * under another name, or if it is a request and the field has a value. Thread-safe. See
- * journal/bugs/renamed-field.md.
+ * Refuses a request or response of another version that would decode to a wrong value because a
+ * field is skipped. That is so if the object also lacks a field of the same JSON type, which may be
+ * the same one under another name, or if it is a request and the field has a value. Thread-safe.
+ * See journal/bugs/renamed-field.md.
  *
- * <p>Jackson reports each skipped field to this handler, so JSON without one is not examined.
+ * <p>Jackson reports each skipped field to this handler, so JSON without one is not examined. A row
+ * outlives its versions, so a guess would make it unreadable for good; see {@link RenameMarks}.
  */
 final class SkippedFields extends DeserializationProblemHandler {
   private static final Set<Object> BOOLEANS =
@@ -116,11 +117,7 @@ final class SkippedFields extends DeserializationProblemHandler {
       Node.Bean bean, Map<String, JavaType> writtenFields, Map<?, ?> fields, Object skipped) {
     for (Map.Entry<String, JavaType> written : writtenFields.entrySet()) {
       String name = written.getKey();
-      if (!fields.containsKey(name)
-          && mayHoldValue(written.getValue(), skipped)
-          && bean.namesByAlias().entrySet().stream()
-              .noneMatch(
-                  alias -> alias.getValue().equals(name) && fields.containsKey(alias.getKey()))) {
+      if (bean.isMissing(name, fields) && mayHoldValue(written.getValue(), skipped)) {
         return name;
       }
     }

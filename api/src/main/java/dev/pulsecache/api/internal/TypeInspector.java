@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -257,11 +258,6 @@ final class TypeInspector {
       return knownIndex;
     }
     Class<?> type = key.type().getRawClass();
-    if (bean.getObjectIdReader(decoding) != null) {
-      throw createError(
-          "%s has @JsonIdentityInfo, so equal values may differ in their bytes; refer to an object by a field with its id"
-              .formatted(type.getName()));
-    }
     var instantiator = bean.getValueInstantiator();
     if (!instantiator.canInstantiate()) {
       throw createError(
@@ -366,7 +362,7 @@ final class TypeInspector {
               if (!bean.hasProperty(field.getName())) {
                 derivedNames.add(field.getName());
               } else if (field instanceof BeanPropertyWriter writer
-                  && !writer.willSuppressNulls()
+                  && (!writer.willSuppressNulls() || isWrittenPrimitive(writer, description))
                   && !writer.isUnwrapping()
                   && !ArgumentJson.OPTIONAL_TYPES.contains(writer.getType().getRawClass())) {
                 types.put(field.getName(), writer.getType());
@@ -379,6 +375,17 @@ final class TypeInspector {
     if (ignorals == null || !ignorals.getIgnoreUnknown()) {
       writtenFieldsByIndex.put(index, types);
     }
+  }
+
+  private static boolean isWrittenPrimitive(BeanPropertyWriter field, BeanDescription owner) {
+    JsonInclude inclusion = field.getAnnotation(JsonInclude.class);
+    if (inclusion == null) {
+      inclusion = owner.getClassInfo().getAnnotation(JsonInclude.class);
+    }
+    return field.getType().isPrimitive()
+        && inclusion != null
+        && inclusion.value() != JsonInclude.Include.NON_DEFAULT
+        && inclusion.value() != JsonInclude.Include.CUSTOM;
   }
 
   /** Jackson's deserializer lists neither such an id nor its property. */
@@ -407,6 +414,11 @@ final class TypeInspector {
 
   private void visitProperty(SettableBeanProperty property, Map<String, Integer> fields) {
     AnnotatedMember member = property.getMember();
+    if (member == null) {
+      throw createError(
+          "'%s' is an object id of @JsonIdentityInfo; refer to an object by a field with its id"
+              .formatted(property.getName()));
+    }
     AnnotationIntrospector annotations = decoding.getAnnotationIntrospector();
     var config = decoding.getConfig();
     boolean isCustom =

@@ -67,6 +67,18 @@ class ChangedValueTest {
     private Suspended() {}
   }
 
+  static final class Preferences {
+    static final Preferences DEFAULT = new Preferences();
+    public String theme = "light";
+
+    private Preferences() {}
+  }
+
+  @Test
+  void acceptsDefaultConstant() {
+    assertThat(Codec.json(Preferences.class).encode(Preferences.DEFAULT)).isNotEmpty();
+  }
+
   @Test
   void singletonReadsBackAsItselfOrIsRefused() {
     Codec<Status> codec = Codec.json(Status.class);

@@ -104,6 +104,24 @@ class RecordPatchesTest {
                     }));
   }
 
+  record Guarded(Optional<String> phone) {}
+
+  @Test
+  void acceptsNullTestThatGuardsAnotherMethod() {
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                declareFunction(
+                    Guarded.class,
+                    (row, request) -> {
+                      var text = new StringBuilder();
+                      if (request.phone() != null) {
+                        request.phone().ifPresent(phone -> text.append(row).append(phone));
+                      }
+                      return text + (request.phone() != null ? request.phone().orElse("") : "");
+                    }));
+  }
+
   record Indirect(Optional<String> phone) {}
 
   @Test

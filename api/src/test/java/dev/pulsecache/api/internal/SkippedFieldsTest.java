@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.pulsecache.api.Codec;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -46,7 +47,7 @@ class SkippedFieldsTest {
   }
 
   private static <T> T convertValue(Object value, Class<T> type) {
-    return Codec.json(type).decode(encodeValue(value));
+    return JsonCodec.decodeResponse(Codec.json(type), encodeValue(value));
   }
 
   @Test
@@ -57,11 +58,51 @@ class SkippedFieldsTest {
         List.<Map.Entry<Object, Class<?>>>of(
             Map.entry(renamed, Product.class),
             Map.entry(renamed, ProductBean.class),
+            Map.entry(renamed, SparseProduct.class),
             Map.entry(new RenamedCatalog(Map.of("a", List.of(renamed))), Catalog.class))) {
       assertThatThrownBy(() -> convertValue(read.getKey(), read.getValue()))
           .isInstanceOf(TypeConflictException.class)
           .hasMessageContainingAll("lacks the field 'cents'", "'priceCents'");
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> T convertRow(Object value, Class<T> type) {
+    byte[] row = JsonCodec.encodeRow(Codec.json((Class<Object>) value.getClass()), value);
+    return Codec.json(type).decode(row);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record SparseProduct(String name, int cents) {}
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record LenientProduct(String name, int cents) {}
+
+  record OptionalProduct(String name, Optional<Integer> cents) {}
+
+  record RolledBack(String name, @JsonAlias("priceCents") int cents) {}
+
+  record Stocked(String name, int stock) {}
+
+  @Test
+  void refusesRowWhoseWriterHasAnAliasForTheMissingField() {
+    var renamed = new Renamed("cake", 499);
+
+    for (Class<?> type :
+        List.of(Product.class, SparseProduct.class, LenientProduct.class, OptionalProduct.class)) {
+      assertThatThrownBy(() -> convertRow(renamed, type))
+          .hasMessageContaining("renamed the field 'cents'");
+    }
+    assertThatThrownBy(
+            () -> convertRow(new RenamedCatalog(Map.of("a", List.of(renamed))), Catalog.class))
+        .hasMessageContaining("renamed the field 'cents'");
+    assertThat(convertRow(renamed, Renamed.class)).isEqualTo(renamed);
+    assertThat(convertRow(renamed, RolledBack.class)).isEqualTo(new RolledBack("cake", 499));
+  }
+
+  @Test
+  void readsRowThatHasOneAddedFieldAndLacksAnother() {
+    assertThat(convertRow(CAKE, Stocked.class)).isEqualTo(new Stocked("cake", 0));
   }
 
   @Test
@@ -85,6 +126,15 @@ class SkippedFieldsTest {
         .hasMessageContaining("'currency'");
     assertThat(JsonCodec.decodeArgument(codec, encodeValue(new Extended("cake", 499, null))))
         .isEqualTo(CAKE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without an alias, a rename looks like one removed and one added field",
+      withExceptions = AssertionError.class)
+  void refusesRowWithFieldThatIsRenamedWithoutAlias() {
+    assertThatThrownBy(() -> convertRow(new Stocked("cake", 499), Product.class))
+        .isInstanceOf(TypeConflictException.class);
   }
 
   record Retyped(String name, String price) {}

@@ -200,7 +200,7 @@ class StrictJsonTest {
 
   @Test
   void storedValueMayHaveUnknownAndMissingFields() {
-    assertThat(Codec.json(Sized.class).decode("{\"key\":\"a\",\"color\":\"red\"}".getBytes(UTF_8)))
+    assertThat(Codec.json(Sized.class).decode("{\"key\":\"a\",\"color\":1}".getBytes(UTF_8)))
         .isEqualTo(new Sized("a", 0));
   }
 

@@ -50,7 +50,8 @@ class UpdateVersionsTest {
       BiFunction<V, A, V> body) {
     var function = createFunction(Table.of("rows", codec), argumentCodec, body);
     return new String(
-        function.applyEncoded(stored.getBytes(UTF_8), argument.getBytes(UTF_8)).value(), UTF_8);
+            function.applyEncoded(stored.getBytes(UTF_8), argument.getBytes(UTF_8)).value(), UTF_8)
+        .stripTrailing();
   }
 
   static <V, A> UpdateFunction<V, A, Boolean> createFunction(

@@ -108,6 +108,49 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  void earlierBuildChangesAppendsAndRemovesElements() {
+    startStore();
+    startDeployment();
+    String stored = "{'total':1,'coupon':{'code':'a'},'items':[{'sku':1,'allergens':1},{'sku':2}]}";
+
+    for (String replacement :
+        List.of(
+            stored.replace("'total':1", "'total':2"),
+            stored.replace("{'code':'a'}", "null"),
+            stored.replace("]", ",{'sku':3}]"),
+            stored.replace("{'sku':1,'allergens':1},", ""))) {
+      putProduct(READER, "cart", stored.replace('\'', '"'));
+      putProduct(WRITER, "cart", replacement.replace('\'', '"'));
+    }
+    putProduct(READER, "cart", stored.replace('\'', '"'));
+
+    assertOldBuildIsRefused(
+        PRODUCTS.getKey("cart"),
+        stored.replace(",'allergens':1", "").replace('\'', '"').getBytes(UTF_8));
+  }
+
+  @Test
+  void buildThatWroteNothingKeepsItsPositionAfterARestart() {
+    startStore();
+    startBuild(WRITER, "app", "old");
+    StoreCluster.waitUntil(
+        () ->
+            cluster.evaluate(
+                WRITER,
+                context ->
+                    context
+                        .getStore()
+                        .get(Table.of("pulse.builds", Long.class).getKey("app", "old"))
+                        .isPresent()));
+    startBuild(READER, "app", "new");
+    putProduct(READER, "cake", CAKE);
+
+    startBuild(WRITER, "app", "old");
+
+    assertOldBuildKeepsAllergens();
+  }
+
+  @Test
   void orderSurvivesWritesAndRestartsOfTheEarlierBuild() throws Exception {
     startStore();
     startDeployment();

@@ -78,6 +78,14 @@ final class RowEvolutionTest {
           (user, delta) ->
               new Update<>(new OldUser(user.orElseThrow().visits() + delta.visits()), 0));
 
+  private static final UpdateFunction<OldUser, Boolean, OldUser> TAKE =
+      UpdateFunction.of(
+          "take",
+          OLD_USERS,
+          Boolean.class,
+          OldUser.class,
+          (user, _) -> new Update<>(null, user.orElseThrow()));
+
   private static StoreCluster cluster;
 
   @BeforeAll
@@ -88,7 +96,10 @@ final class RowEvolutionTest {
             1,
             Map.of("app", 1),
             TestApplication.LONG_LEASE,
-            registry -> registry.addUpdateFunction(ADD_VISITS));
+            registry -> {
+              registry.addUpdateFunction(ADD_VISITS);
+              registry.addUpdateFunction(TAKE);
+            });
   }
 
   @AfterAll
@@ -171,8 +182,16 @@ final class RowEvolutionTest {
     runWithStore(store -> store.put(newKey, new NewUser(1, "a")));
     List<BiConsumer<StoreWriter, OldUser>> moves =
         List.of(
-            (store, user) -> store.commit(new Batch().put(users.getKey(2), user).delete(source)),
-            (store, user) -> store.commit(new Batch().delete(source).put(users.getKey(2), user)),
+            (store, user) ->
+                store.commit(
+                    new Batch()
+                        .put(users.getKey(2), new OldUser(user.visits() + 1))
+                        .delete(source)),
+            (store, user) ->
+                store.commit(
+                    new Batch()
+                        .delete(source)
+                        .put(users.getKey(2), new OldUser(user.visits() + 1))),
             (store, user) -> store.commit(new Batch().delete(source).put(source, user)),
             (store, user) -> {
               store.put(Table.of("archive", ArchivedUser.class).getKey(1), new ArchivedUser(user));
@@ -190,6 +209,25 @@ final class RowEvolutionTest {
             assertThat(store.get(newKey)).hasValue(new NewUser(1, "a"));
           });
     }
+  }
+
+  @Test
+  void putOfTheDecodedObjectKeepsNewField() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("token-1"), new NewUser(1, "a"));
+          OldUser user = store.get(OLD_USERS.getKey("token-1")).orElseThrow();
+          store.put(OLD_USERS.getKey("token-2"), user);
+          store.delete(OLD_USERS.getKey("token-1"));
+        });
+    runWithStore(
+        store ->
+            store.put(
+                OLD_USERS.getKey("token-3"),
+                store.update(OLD_USERS.getKey("token-2"), TAKE, true)));
+
+    runWithStore(
+        store -> assertThat(store.get(NEW_USERS.getKey("token-3"))).hasValue(new NewUser(1, "a")));
   }
 
   @Test

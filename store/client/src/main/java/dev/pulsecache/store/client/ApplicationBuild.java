@@ -1,14 +1,15 @@
 package dev.pulsecache.store.client;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.protocol.Clock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApplicationBuild {
   /** Bounds the delay that the registration adds to the first write. */
   private static final long TIMEOUT_NS = 2_000_000_000;
+
+  /** Afterwards, only a write starts another attempt, so a closed client ends its retries. */
+  private static final int MAX_RETRY_COUNT = 100;
 
   /** Builds that start together have no order, unless one has written before the other starts. */
   private static final int MAX_OVERLAP_MS = 10_000;
@@ -34,6 +38,7 @@ public final class ApplicationBuild {
   private final CompletableFuture<Boolean> firstAttempt = new CompletableFuture<>();
   private @Nullable CompletableFuture<Long> firstStartMs;
   private @Nullable RowBuild build;
+  private int retryCount;
 
   ApplicationBuild(StoreClient client, Clock clock, String service, String id) {
     this.client = client;
@@ -43,16 +48,28 @@ public final class ApplicationBuild {
     this.startMs = clock.getEpochMs();
   }
 
-  /** Waits for the first attempt to register the build, and repeats a failed one without a wait. */
+  /** Waits for the first attempt to register the build. */
   public void awaitRegistration() {
-    startRegistration();
     firstAttempt.join();
   }
 
-  private synchronized void startRegistration() {
+  /** Returns the attempt that is running or has succeeded, or else starts one. */
+  @CanIgnoreReturnValue
+  synchronized CompletableFuture<Long> startRegistration() {
     if (firstStartMs == null || firstStartMs.isCompletedExceptionally()) {
       firstStartMs = CompletableFuture.supplyAsync(this::registerBuild, Thread::startVirtualThread);
-      var _ = firstStartMs.whenComplete((_, _) -> firstAttempt.complete(true));
+      var _ = firstStartMs.whenComplete((_, failure) -> finishAttempt(failure));
+    }
+    return firstStartMs;
+  }
+
+  private synchronized void finishAttempt(@Nullable Throwable failure) {
+    firstAttempt.complete(true);
+    if (failure != null
+        && failure.getCause() instanceof ServiceException
+        && ++retryCount <= MAX_RETRY_COUNT) {
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run)
+          .execute(this::startRegistration);
     }
   }
 
@@ -64,16 +81,28 @@ public final class ApplicationBuild {
             () -> store.compareAndSet(key, null, startMs) ? startMs : store.get(key).orElseThrow());
   }
 
-  /** Returns the build of a write. Until it is registered, it counts as earlier than all others. */
+  /**
+   * Returns the build of a write. Only a virtual thread waits for the registration.
+   *
+   * @throws ServiceException if the build is not registered, so that a row could not name it
+   */
   RowBuild getRowBuild() {
-    awaitRegistration();
+    CompletableFuture<Long> registration = startRegistration();
+    if (Thread.currentThread().isVirtual()) {
+      var _ = registration.exceptionally(_ -> 0L).join();
+    }
+    if (registration.state() != Future.State.SUCCESS) {
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE,
+          "this build cannot write untyped JSON until the store has accepted its row " + key);
+    }
     synchronized (this) {
-      if (build == null && requireNonNull(firstStartMs).state() == Future.State.SUCCESS) {
-        long registeredMs = firstStartMs.resultNow();
+      if (build == null) {
+        long registeredMs = registration.resultNow();
         int overlapMs = Math.clamp(clock.getEpochMs() - registeredMs, 0, MAX_OVERLAP_MS);
         build = new RowBuild(service.hashCode(), registeredMs, overlapMs);
       }
-      return build != null ? build : new RowBuild(service.hashCode(), 0, 0);
+      return build;
     }
   }
 }

@@ -12,26 +12,32 @@ import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.api.internal.TypeConflictException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one run of a write handler has seen of the rows that it read. Thread-safe.
  *
  * <p>A handler moves a row by a get, a put and a delete, and the store sees no relation between
- * them. If the row has fields of another version, the copy lacks them. So the delete of such a row
- * is refused if the run puts a row that can contain its value. If the delete comes first, a later
- * put of the same key or the same value gets those fields.
+ * them. If the row has fields of another version, the copy lacks them. So a put of the decoded
+ * object itself gets those fields, and the delete is refused if the run puts another value that may
+ * derive from it. If the delete comes first, a later put of the same key or an equal value gets the
+ * fields.
  */
 final class RowReads {
   /** The keys of the {@linkplain JsonCodec#isMapType map types}. */
   private final Set<Key<?>> mapKeys = new HashSet<>();
 
   private final Map<Key<?>, PartialRow> partialRows = new HashMap<>();
+
+  private final IdentityHashMap<Object, Key<?>> keysByDecodedValue = new IdentityHashMap<>();
 
   /** The keys that the run has written a value to since it read the first partial row. */
   private final Map<Table<?>, Set<Key<?>>> writtenKeysByTable = new HashMap<>();
@@ -48,6 +54,7 @@ final class RowReads {
         partialRows.remove(key);
       } else {
         partialRows.put(key, row);
+        keysByDecodedValue.put(value, key);
       }
     }
   }
@@ -74,11 +81,14 @@ final class RowReads {
     }
     Set<Key<?>> deletedKeys = new HashSet<>();
     Set<Key<?>> recreatedKeys = new HashSet<>();
+    List<Batch.Operation> copies = new ArrayList<>();
     for (Batch.Operation operation : operations) {
       Key<?> key = operation.key();
+      Batch.Operation copy = findCompleteCopy(operation);
+      copies.add(copy == null ? operation : copy);
       if (operation instanceof Batch.Put put && put.value() == null) {
         deletedKeys.add(key);
-      } else if (!(operation instanceof Batch.Expect)) {
+      } else if (copy == null && !(operation instanceof Batch.Expect)) {
         writtenKeysByTable.computeIfAbsent(key.getTable(), _ -> new HashSet<>()).add(key);
         if (deletedKeys.contains(key)) {
           recreatedKeys.add(key);
@@ -87,9 +97,25 @@ final class RowReads {
     }
     deletedKeys.retainAll(partialRows.keySet());
     deletedKeys.forEach(key -> checkDelete(key, recreatedKeys.contains(key)));
-    List<Batch.Operation> completed = operations.stream().map(this::restoreFields).toList();
+    List<Batch.Operation> completed = copies.stream().map(this::restoreFields).toList();
     deletedKeys.forEach(this::recordDelete);
     return completed;
+  }
+
+  /** Returns null unless {@code operation} puts the object of a partial row under another key. */
+  private Batch.@Nullable Operation findCompleteCopy(Batch.Operation operation) {
+    if (!(operation instanceof Batch.Put put) || put.value() == null) {
+      return null;
+    }
+    Key<?> source = keysByDecodedValue.get(put.source());
+    PartialRow row = source == null || put.key().equals(source) ? null : partialRows.get(source);
+    byte[] merged =
+        row != null
+                && row.canCopyFields()
+                && put.key().getTable().getCodec() instanceof JsonCodec<?>
+            ? row.mergeInto(put.value())
+            : null;
+    return merged == null ? null : new Batch.Put(put.key(), merged, put.writer());
   }
 
   /** Records that a batch has had no effect, so that no later put gets outdated fields. */
@@ -130,7 +156,7 @@ final class RowReads {
 
   private Batch.Operation restoreFields(Batch.Operation operation) {
     if (deletedRowsByKey.isEmpty()
-        || !(operation instanceof Batch.Put(Key<?> key, byte[] value, RowWriter writer))
+        || !(operation instanceof Batch.Put(Key<?> key, byte[] value, RowWriter writer, _))
         || value == null) {
       return operation;
     }
@@ -140,8 +166,8 @@ final class RowReads {
     while (row == null && !sources.isEmpty()) {
       row = deletedRowsByKey.remove(sources.remove());
     }
-    return row == null || !row.fitsInto(key.getTable())
-        ? operation
-        : new Batch.Put(key, row.mergeInto(value), writer);
+    byte[] merged = row == null || !row.fitsInto(key.getTable()) ? null : row.mergeInto(value);
+    // The row is already deleted, so a refusal would lose all of it.
+    return merged == null ? operation : new Batch.Put(key, merged, writer);
   }
 }

@@ -13,6 +13,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.protocol.Status;
@@ -160,7 +161,20 @@ final class ScopedStore implements StoreWriter {
         reads.protectUnseenFields(new Batch().update(key, function, argument).getOperations());
     List<WriteOperation> encoded = List.of(encodeOperation(operations.getFirst()));
     return sequencer.startWrite(
-        operations, () -> startWrite(key, encoded, Map.of(), function.resultCodec()::decode), null);
+        operations,
+        () -> startWrite(key, encoded, Map.of(), body -> decodeResult(key, function, body)),
+        null);
+  }
+
+  /** A function that deletes its row may return it, for the handler to put elsewhere. */
+  private <V, R> R decodeResult(Key<V> key, UpdateFunction<V, ?, R> function, byte[] body) {
+    R result = function.resultCodec().decode(body);
+    if (EncodedUpdates.returnsRowType(function)) {
+      @SuppressWarnings("unchecked") // R is V.
+      V row = (V) result;
+      reads.recordRow(key, body, row);
+    }
+    return result;
   }
 
   @Override
@@ -201,7 +215,7 @@ final class ScopedStore implements StoreWriter {
 
   private static boolean putsOpenContent(Batch.Operation operation) {
     Table<?> table = operation.key().getTable();
-    return operation instanceof Batch.Put(_, byte[] value, _)
+    return operation instanceof Batch.Put(_, byte[] value, _, _)
         && value != null
         && table.getRowType().hasOpenContent(value)
         && !ReservedTables.isReserved(table.getName());

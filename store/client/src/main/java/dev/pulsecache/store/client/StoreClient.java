@@ -104,9 +104,13 @@ public final class StoreClient implements NodeStore {
     return caller.raiseClusterVersion(version);
   }
 
-  /** Returns the build {@code id} of {@code service}, which starts now. */
+  /**
+   * Returns the build {@code id} of {@code service}, which starts now, and begins to register it.
+   */
   public ApplicationBuild createBuild(String service, String id) {
-    return new ApplicationBuild(this, clock, service, id);
+    var created = new ApplicationBuild(this, clock, service, id);
+    created.startRegistration();
+    return created;
   }
 
   /** The first write that needs {@code newBuild} waits for its registration. */
@@ -117,9 +121,11 @@ public final class StoreClient implements NodeStore {
   /** Returns null if the instance has no build, or if the store keeps none yet. */
   @Nullable RowBuild findRowBuild() {
     ApplicationBuild current = build;
-    RowBuild rowBuild = current == null ? null : current.getRowBuild();
-    // The registration's answer has shown the version.
-    return getClusterVersion().isAtLeast(ClusterVersion.V3) ? rowBuild : null;
+    if (current == null) {
+      return null;
+    }
+    current.awaitRegistration(); // Its answer shows the cluster version.
+    return getClusterVersion().isAtLeast(ClusterVersion.V3) ? current.getRowBuild() : null;
   }
 
   public ExternalReads getExternalReads() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.internal.JsonCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -114,7 +115,7 @@ final class ValueExpectations {
 
   private static <V> boolean decodesToExpected(Codec<V> codec, byte[] stored, byte[] expected) {
     try {
-      return Arrays.equals(codec.encode(codec.decode(stored)), expected);
+      return Arrays.equals(JsonCodec.encodeExpectation(codec, codec.decode(stored)), expected);
     } catch (IllegalArgumentException e) {
       return false; // A row that does not decode holds no value of this type.
     }
