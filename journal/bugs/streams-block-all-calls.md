@@ -3,6 +3,6 @@
 - **Found by:** a model tester.
 - **Symptom:** With a limit of 64 streams and 64 subscribers, every further call through the sidecar timed out.
 - **Cause:** The sidecar assumed a limit of 100, and Netty queued the excess behind streams that never end.
-- **Fix:** Each connection uses the limit in its server's SETTINGS. Calls that precede those are refused by the server, as a direct client's are.
+- **Fix:** Each connection uses the limit in its server's SETTINGS. Calls wait for those, for at most 20 s, so the server's limit on metadata applies to the first call too.
 - **Test:** `Http2ProxyTest.callsDoNotWaitForStreamsAtTheServersLimit`
-- **Cost:** None.
+- **Cost:** One more round trip for each new connection.

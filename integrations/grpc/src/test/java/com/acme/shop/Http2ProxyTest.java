@@ -192,7 +192,6 @@ class Http2ProxyTest {
   @Test
   void metadataAboveTheServersLimitIsNoOutage() throws Exception {
     ManagedChannel channel = startPlaintextProxy();
-    assertThat(putEmptyProduct(channel, 20)).isEqualTo(Status.Code.OK);
     var metadata = new Metadata();
     metadata.put(Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER), "x".repeat(20_000));
 

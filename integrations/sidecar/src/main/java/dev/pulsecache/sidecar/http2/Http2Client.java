@@ -1,5 +1,7 @@
 package dev.pulsecache.sidecar.http2;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.channel.Channel;
@@ -13,6 +15,8 @@ import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -31,6 +35,9 @@ public final class Http2Client {
    * thus costs one connection, whereas servers close a connection with frequent PINGs.
    */
   private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The least connect timeout of gRPC's own clients. */
+  private static final long SETTINGS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
 
   private final IoLoop loop;
   private final ChannelFactory factory;
@@ -61,7 +68,7 @@ public final class Http2Client {
         .filter(connection -> connection.streamCount < connection.maxStreamCount)
         .findFirst()
         .orElseGet(Connection::new)
-        .openStream(handler, opened, failed);
+        .addStream(new StreamRequest(handler, opened, failed));
   }
 
   /** Makes later streams use new connections. Streams in progress continue. */
@@ -75,8 +82,19 @@ public final class Http2Client {
         .forEach(connection -> Http2Pipeline.abortConnection(connection.connecting.channel()));
   }
 
+  private record StreamRequest(
+      ChannelHandler handler, Consumer<Channel> opened, Consumer<Throwable> failed) {}
+
   private final class Connection {
     final ChannelFuture connecting = factory.connect(loop, address, this::addHandlers);
+
+    /** They wait for the server's first SETTINGS, which have its limits. */
+    private final Deque<StreamRequest> pendingRequests = new ArrayDeque<>();
+
+    private final IoLoop.Timer settingsTimer =
+        loop.schedule(
+            () -> Http2Pipeline.abortConnection(connecting.channel()), SETTINGS_TIMEOUT_NS);
+    private boolean hasSettings;
     private int streamCount;
     private boolean isRetired;
 
@@ -116,10 +134,12 @@ public final class Http2Client {
     private void handleFrame(Object frame) {
       if (frame instanceof Http2GoAwayFrame) {
         retire();
-      } else if (frame instanceof Http2SettingsFrame update
-          && update.settings().maxConcurrentStreams() != null) {
-        maxStreamCount =
-            Math.clamp(update.settings().maxConcurrentStreams(), 1, MAX_STREAMS_PER_CONNECTION);
+      } else if (frame instanceof Http2SettingsFrame update) {
+        long limit = requireNonNullElse(update.settings().maxConcurrentStreams(), maxStreamCount);
+        maxStreamCount = Math.clamp(limit, 1, MAX_STREAMS_PER_CONNECTION);
+        hasSettings = true;
+        settingsTimer.cancel();
+        openPendingStreams();
       }
     }
 
@@ -130,40 +150,45 @@ public final class Http2Client {
       }
     }
 
-    void openStream(ChannelHandler handler, Consumer<Channel> opened, Consumer<Throwable> failed) {
+    void addStream(StreamRequest request) {
       streamCount++;
       silenceStartNs = OptionalLong.of(silenceStartNs.orElseGet(System::nanoTime));
-      Consumer<Throwable> failure =
-          cause -> {
-            retire();
-            removeStream();
-            failed.accept(cause);
-          };
-      Runnable opening = () -> openConnectedStream(handler, opened, failure);
-      if (connecting.isDone()) {
-        opening.run();
+      if (hasSettings) {
+        openConnectedStream(request);
       } else {
-        // The codec sends the preface only after the listeners of the connect have run.
-        connecting.addListener(_ -> loop.execute(opening));
+        pendingRequests.add(request);
       }
     }
 
-    private void openConnectedStream(
-        ChannelHandler handler, Consumer<Channel> opened, Consumer<Throwable> failure) {
-      if (!connecting.isSuccess()) {
-        failure.accept(connecting.cause());
-        return;
+    private void openPendingStreams() {
+      while (pendingRequests.size() > maxStreamCount) {
+        streamCount--;
+        StreamRequest excess = pendingRequests.removeLast();
+        loop.execute(() -> openStream(excess.handler, excess.opened, excess.failed));
       }
-      var opening = new Http2StreamChannelBootstrap(connecting.channel()).handler(handler).open();
+      while (!pendingRequests.isEmpty()) {
+        openConnectedStream(pendingRequests.removeFirst());
+      }
+    }
+
+    private void openConnectedStream(StreamRequest request) {
+      var opening =
+          new Http2StreamChannelBootstrap(connecting.channel()).handler(request.handler).open();
       opening.addListener(
           _ -> {
             if (opening.isSuccess()) {
               opening.getNow().closeFuture().addListener(_ -> removeStream());
-              opened.accept(opening.getNow());
+              request.opened.accept(opening.getNow());
             } else {
-              failure.accept(opening.cause());
+              failStream(request, opening.cause());
             }
           });
+    }
+
+    private void failStream(StreamRequest request, Throwable cause) {
+      retire();
+      removeStream();
+      request.failed.accept(cause);
     }
 
     private void removeStream() {
@@ -187,6 +212,13 @@ public final class Http2Client {
     private void handleClose() {
       connections.remove(this);
       retire();
+      settingsTimer.cancel();
+      Throwable cause =
+          requireNonNullElse(
+              connecting.cause(), new IOException("the server has sent no HTTP/2 settings"));
+      while (!pendingRequests.isEmpty()) {
+        failStream(pendingRequests.removeFirst(), cause);
+      }
     }
   }
 }
