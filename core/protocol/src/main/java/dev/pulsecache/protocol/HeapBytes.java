@@ -23,7 +23,9 @@ public final class HeapBytes {
 
   /** Returns the heap bytes of a {@code byte[length]}. A small one counts without its header. */
   public static long getArrayBytes(int length) {
-    return length < MIN_ROUNDED_LENGTH ? length : getArrayBytes(length, Region.BYTES);
+    return length < MIN_ROUNDED_LENGTH || !Region.EXISTS
+        ? length
+        : getArrayBytes(length, Region.BYTES);
   }
 
   static long getArrayBytes(int length, long regionBytes) {
@@ -35,12 +37,15 @@ public final class HeapBytes {
 
   /** Defers the loading of the management classes until the first large array. */
   private static final class Region {
+    static final boolean EXISTS =
+        getOption("UseSerialGC").equals("false") && getOption("UseParallelGC").equals("false");
     static final long BYTES =
-        Math.max(
-            MIN_REGION_BYTES,
-            Long.parseLong(
-                ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                    .getVMOption("G1HeapRegionSize")
-                    .getValue()));
+        Math.max(MIN_REGION_BYTES, Long.parseLong(getOption("G1HeapRegionSize")));
+
+    private static String getOption(String name) {
+      return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption(name)
+          .getValue();
+    }
   }
 }

@@ -14,6 +14,7 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.api.internal.RecordPatches;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.determinism.ApplicationCode;
 import dev.pulsecache.determinism.CodePolicy;
@@ -113,6 +114,7 @@ public final class ApplicationRegistry implements Registry {
 
   @Override
   public <Q, R> void addWrite(WriteEndpoint<Q, R> endpoint, Handler<WriteContext, Q, R> handler) {
+    RecordPatches.checkHandler(endpoint.getRequestCodec(), handler);
     addUnique(bindings, "endpoint", endpoint.getName(), new EndpointBinding<>(endpoint, handler));
   }
 

@@ -8,6 +8,7 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RoundTripException;
+import dev.pulsecache.api.internal.TypeConflictException;
 import dev.pulsecache.determinism.CheckedCode;
 import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.determinism.Violation;
@@ -293,7 +294,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
         return ProxiedRequest.CODEC.decode(argument).decodeContent(declaration.getRequestCodec());
       }
     }
-    return declaration.getRequestCodec().decode(argument);
+    return JsonCodec.decodeArgument(declaration.getRequestCodec(), argument);
   }
 
   /** A failure means "no effect" only if none of the handler's writes can have been applied. */
@@ -324,6 +325,10 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private void recordException(Throwable exception) {
     if (exception instanceof ServiceException failure) {
       recordFailure(Failures.toStatus(failure), String.valueOf(failure.getMessage()));
+      return;
+    }
+    if (exception instanceof TypeConflictException) {
+      recordFailure(Status.UNAVAILABLE, String.valueOf(exception.getMessage()));
       return;
     }
     if (exception instanceof LimitExceededException) {

@@ -34,6 +34,11 @@ public final class ProxiedRequest {
         public ProxiedRequest decode(byte[] argument) {
           return new ProxiedRequest(argument);
         }
+
+        @Override
+        public boolean preservesValues() {
+          return true;
+        }
       };
 
   /** Starts the message with which an endpoint refuses an argument. */
