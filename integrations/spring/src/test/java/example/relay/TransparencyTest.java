@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.spring.node.EmbeddedNode;
+import dev.pulsecache.spring.web.LinkServer;
 import dev.pulsecache.store.StoreCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -331,6 +334,23 @@ class TransparencyTest {
                 customizer.customize(
                     customizer.equals(own) ? builder.requestFactory(factory) : builder));
     return builder.build().get().uri(url).retrieve().body(String.class);
+  }
+
+  @Test
+  void leavesLoadBalancerAndCountsClientsInZoneDrain() throws IOException {
+    try (var service = startCaller("timed-0")) {
+      ServiceNode node = service.getBean(EmbeddedNode.class).serviceNode;
+      node.getCordon().markUnready();
+      waitUntil(() -> sendGet(service, "/actuator/health/readiness").statusCode() == 503);
+      assertThat(node.getPlainRequests().getStartedCount()).isZero();
+      assertThat(service.getBean(LinkServer.class).isRunning()).isTrue();
+
+      assertThat(sendCall(service, "rest-client", "/logo", 0)).endsWith("logo");
+      assertThat(node.getPlainRequests().getStartedCount()).isOne();
+
+      node.getCordon().resumeServing();
+      waitUntil(() -> sendGet(service, "/actuator/health/readiness").statusCode() == 200);
+    }
   }
 
   @Test

@@ -111,6 +111,7 @@ final class CachingServerBuilder extends ForwardingServerBuilder<CachingServerBu
       servicesByName.values().forEach(delegate::addService);
       interceptors.forEach(delegate::intercept);
     }
+    delegate.intercept(new CountingInterceptor(pulse.node.getPlainRequests()));
     Server server = delegate.build();
     try {
       pulse.node.listen(pulse.instance.config().linkAddress());

@@ -126,7 +126,10 @@ public final class PulseGrpc implements AutoCloseable {
     return node.getTermination();
   }
 
-  /** Lets the callers move to other instances, so that no write waits for a lease, and stops. */
+  /**
+   * Lets the callers move to other instances, so that no write waits for a lease, and stops. It
+   * first waits for the server's running calls, for at most {@code request_timeout}.
+   */
   @Override
   public void close() {
     try {

@@ -32,6 +32,9 @@ final class ScriptedCatalog extends CatalogGrpc.CatalogImplBase {
   /** The context of each call of the action "wait", which never responds. */
   final BlockingQueue<Context> waitingCalls = new LinkedBlockingQueue<>();
 
+  /** Runs before each write. */
+  volatile Runnable writeGate = () -> {};
+
   private final PulseGrpc pulse;
   private final CatalogGrpc.CatalogBlockingStub callee;
   private final CatalogGrpc.CatalogFutureStub futureCallee;
@@ -178,6 +181,7 @@ final class ScriptedCatalog extends CatalogGrpc.CatalogImplBase {
 
   @Override
   public void putProduct(Product product, StreamObserver<Product> observer) {
+    writeGate.run();
     pulse.createWriteContext().getStore().put(PRODUCTS.getKey(product.getId()), product);
     sendProduct(observer, product);
   }

@@ -10,6 +10,7 @@ import org.springframework.core.env.Environment;
 final class LinkLifecycle implements SmartLifecycle {
   private final EmbeddedInstance instance;
   private final Environment environment;
+  private volatile boolean isStopping;
   private volatile boolean isListening;
 
   LinkLifecycle(EmbeddedInstance instance, Environment environment) {
@@ -32,17 +33,20 @@ final class LinkLifecycle implements SmartLifecycle {
 
   @Override
   public void stop() {
+    isStopping = true;
     instance.node().drain().join();
   }
 
   @Override
   public void stop(Runnable callback) {
+    isStopping = true;
     var _ = instance.node().drain().thenRun(callback);
   }
 
+  /** Spring stops only a running bean, so an unready instance must count as running. */
   @Override
   public boolean isRunning() {
-    return isListening && instance.node().isReady();
+    return isListening && !isStopping && !instance.node().getTermination().isDone();
   }
 
   /** A drained node cannot start again. */

@@ -16,6 +16,7 @@ import dev.pulsecache.spring.node.PulseProperties;
 import dev.pulsecache.spring.shared.SharedBeanPostProcessor;
 import dev.pulsecache.spring.tracking.Agent;
 import dev.pulsecache.spring.tracking.TracingBaggage;
+import dev.pulsecache.spring.web.ClientRequestFilter;
 import dev.pulsecache.spring.web.ConcurrencyLimitFilter;
 import dev.pulsecache.spring.web.LinkServer;
 import dev.pulsecache.spring.web.RequestValve;
@@ -37,6 +38,7 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
 import org.springframework.boot.availability.LivenessState;
 import org.springframework.boot.availability.ReadinessState;
@@ -131,6 +133,25 @@ public final class PulseAutoConfiguration {
         Objects.requireNonNullElse(
             properties.maxConcurrentRequests(), ConcurrencyLimitFilter.DEFAULT_LIMIT);
     return new FirstFilterRegistration(new ConcurrencyLimitFilter(limit));
+  }
+
+  @Bean
+  FilterRegistrationBean<Filter> pulseClientRequestFilter(
+      LinkServer server, EmbeddedNode node, Environment environment) {
+    String basePath =
+        environment
+            .getProperty("management.endpoints.web.base-path", "/actuator")
+            .replaceFirst("/$", "");
+    List<String> probePaths =
+        List.of(basePath + "/health", basePath + "/prometheus", "/livez", "/readyz");
+    return new FirstFilterRegistration(
+        new ClientRequestFilter(server, node.serviceNode.getPlainRequests(), probePaths));
+  }
+
+  @Bean
+  CordonReadiness pulseCordonReadiness(
+      EmbeddedNode node, ApplicationAvailability availability, ApplicationContext context) {
+    return new CordonReadiness(node, availability, context);
   }
 
   @Bean

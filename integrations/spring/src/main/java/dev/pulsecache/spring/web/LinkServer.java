@@ -34,6 +34,7 @@ public final class LinkServer implements SmartLifecycle {
   private final EmbeddedNode node;
   private final Environment environment;
   private final Map<IntegrationContext, TrackingScope> readScopes = new ConcurrentHashMap<>();
+  private volatile boolean isStopping;
   private volatile @Nullable ApplicationBridge bridge;
 
   public LinkServer(EmbeddedNode node, Environment environment, Credentials credentials) {
@@ -51,6 +52,10 @@ public final class LinkServer implements SmartLifecycle {
   /** Returns whether {@code token} names a forwarded read or write that is in progress. */
   boolean isActiveToken(String token) {
     return bridge != null && bridge.findContext(token) != null;
+  }
+
+  boolean isStopping() {
+    return isStopping;
   }
 
   boolean hasOwnPrefix(String token) {
@@ -112,18 +117,21 @@ public final class LinkServer implements SmartLifecycle {
 
   @Override
   public void stop() {
+    isStopping = true;
     node.serviceNode.drain().join();
   }
 
   /** Lets {@code spring.lifecycle.timeout-per-shutdown-phase} bound the drain. */
   @Override
   public void stop(Runnable callback) {
+    isStopping = true;
     var _ = node.serviceNode.drain().thenRun(callback);
   }
 
+  /** Spring stops only a running bean, so an unready instance must count as running. */
   @Override
   public boolean isRunning() {
-    return bridge != null && node.serviceNode.isReady();
+    return bridge != null && !isStopping && !node.serviceNode.getTermination().isDone();
   }
 
   /** A drained node cannot start again. */

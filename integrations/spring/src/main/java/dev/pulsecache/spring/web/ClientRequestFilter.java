@@ -1,0 +1,69 @@
+package dev.pulsecache.spring.web;
+
+import dev.pulsecache.bridge.ApplicationBridge;
+import dev.pulsecache.runtime.PlainRequests;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Counts the requests of clients, so that the drain of a zone waits until they have stopped.
+ *
+ * @param probePaths the paths, with everything below them, that are polled during a drain too
+ */
+public record ClientRequestFilter(
+    LinkServer server, PlainRequests requests, List<String> probePaths) implements Filter {
+  @Override
+  public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    // In a shutdown, the web server stops after the drain, and then awaits its own requests.
+    if (server.isStopping() || !isClientRequest((HttpServletRequest) request)) {
+      chain.doFilter(request, response);
+      return;
+    }
+    requests.startRequest();
+    try {
+      chain.doFilter(request, response);
+    } finally {
+      if (request.isAsyncStarted()) {
+        request.getAsyncContext().addListener(new CompletionListener(requests));
+      } else {
+        requests.finishRequest();
+      }
+    }
+  }
+
+  private boolean isClientRequest(HttpServletRequest request) {
+    String token = request.getHeader(ApplicationBridge.CONTEXT_HEADER);
+    String path = request.getServletPath();
+    return (token == null || !server.hasOwnPrefix(token))
+        && probePaths.stream()
+            .noneMatch(probe -> path.equals(probe) || path.startsWith(probe + "/"));
+  }
+
+  private record CompletionListener(PlainRequests requests) implements AsyncListener {
+    @Override
+    public void onComplete(AsyncEvent event) {
+      requests.finishRequest();
+    }
+
+    /** A further asynchronous cycle drops the listeners. */
+    @Override
+    public void onStartAsync(AsyncEvent event) {
+      event.getAsyncContext().addListener(this);
+    }
+
+    @Override
+    public void onTimeout(AsyncEvent event) {}
+
+    @Override
+    public void onError(AsyncEvent event) {}
+  }
+}
