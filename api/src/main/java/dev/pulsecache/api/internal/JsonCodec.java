@@ -130,7 +130,7 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /** Returns whether the type of {@code codec} is encoded as the map that it wraps. */
-  public static boolean isMapType(Codec<?> codec) {
+  static boolean isMapType(Codec<?> codec) {
     return codec instanceof JsonCodec<?> json && json.isMapType;
   }
 

@@ -291,8 +291,11 @@ final class RowEvolutionTest {
     runWithStore(
         store -> {
           store.put(NEW_USERS.getKey("deleted"), new NewUser(1, "a"));
+          store.put(OLD_USERS.getKey("kept"), new OldUser(1));
           int visits = store.get(key).orElseThrow().visits();
           store.put(key, new OldUser(visits + 1));
+          OldUser other = store.get(OLD_USERS.getKey("kept")).orElseThrow();
+          store.put(OLD_USERS.getKey("kept"), new OldUser(other.visits() + 1));
           store.put(Table.of("carts", Cart.class).getKey("deleted"), new Cart(List.of()));
           store.delete(key);
           assertThat(store.get(key)).isEmpty();

@@ -165,7 +165,7 @@ final class RetriedCommit {
           ServiceException.Kind.UNAVAILABLE,
           "a row that the batch expects changed before each of %d attempts".formatted(repeatCount));
     }
-    expectations.listKeys().forEach(store.reads::recordKey);
+    expectations.listKeys().stream().filter(rows::containsKey).forEach(store.reads::recordKey);
     rewritten = next;
     return true;
   }

@@ -32,15 +32,13 @@ import org.jspecify.annotations.Nullable;
  * fields.
  */
 final class RowReads {
-  /** The keys of the {@linkplain JsonCodec#isMapType map types}. */
-  private final Set<Key<?>> mapKeys = new HashSet<>();
-
+  private final Set<Key<?>> readKeys = new HashSet<>();
   private final Map<Key<?>, PartialRow> partialRows = new HashMap<>();
 
   private final IdentityHashMap<Object, Key<?>> keysByDecodedValue = new IdentityHashMap<>();
 
-  /** The keys that the run has written a value to since it read the first partial row. */
-  private final Map<Table<?>, Set<Key<?>>> writtenKeysByTable = new HashMap<>();
+  /** The tables in which the run may have created a row since it read the first partial row. */
+  private final Set<Table<?>> extendedTables = new HashSet<>();
 
   private final Map<Key<?>, PartialRow> deletedRowsByKey = new HashMap<>();
   private final Map<ByteBuffer, Queue<Key<?>>> deletedKeysByValue = new HashMap<>();
@@ -60,14 +58,11 @@ final class RowReads {
   }
 
   synchronized void recordKey(Key<?> key) {
-    if (JsonCodec.isMapType(key.getTable().getCodec())) {
-      mapKeys.add(key);
-    }
+    readKeys.add(key);
   }
 
-  /** Valid only for the key of a map type. */
   synchronized boolean hasRead(Key<?> key) {
-    return mapKeys.contains(key);
+    return readKeys.contains(key);
   }
 
   /**
@@ -89,7 +84,9 @@ final class RowReads {
       if (operation instanceof Batch.Put put && put.value() == null) {
         deletedKeys.add(key);
       } else if (copy == null && !(operation instanceof Batch.Expect)) {
-        writtenKeysByTable.computeIfAbsent(key.getTable(), _ -> new HashSet<>()).add(key);
+        if (!readKeys.contains(key)) {
+          extendedTables.add(key.getTable());
+        }
         if (deletedKeys.contains(key)) {
           recreatedKeys.add(key);
         }
@@ -127,11 +124,7 @@ final class RowReads {
 
   private void checkDelete(Key<?> key, boolean isRecreated) {
     PartialRow row = requireNonNull(partialRows.get(key));
-    boolean mayBeCopied =
-        writtenKeysByTable.entrySet().stream()
-            .anyMatch(
-                written ->
-                    row.fitsInto(written.getKey()) && !written.getValue().equals(Set.of(key)));
+    boolean mayBeCopied = extendedTables.stream().anyMatch(row::fitsInto);
     if (isRecreated || mayBeCopied || !row.canCopyFields()) {
       try {
         row.checkCopyIsComplete();

@@ -116,7 +116,7 @@ final class ScopedStore implements StoreWriter {
   private <V> Row<V> decodeRow(Table<V> table, KeyValue stored) {
     byte[] bytes = requireNonNull(stored.value());
     var row = new Row<>(Key.decode(table, stored.key()), table.getCodec().decode(bytes));
-    if (scope.allowsWrites()) {
+    if (scope.allowsWrites() && JsonCodec.findSchema(table.getCodec()) != null) {
       reads.recordRow(row.key(), bytes, row.value());
     }
     return row;
