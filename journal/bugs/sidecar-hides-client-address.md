@@ -20,6 +20,7 @@ Ignoring `X-Forwarded-For` now ignores both.
 
 **Test.** `ForwardingHeadersTest`, and `TransparencyTest.replacesForwardedAddressAtEntrySidecar` of gRPC.
 
-**Cost.** Clients with different addresses share no entry until the address is ignored. A load balancer must be listed.
+**Cost.** Clients with different addresses share no entry until the address is ignored. A load balancer must be listed. The sidecar's CPU time for
+a hit of one client was 20.5 to 28.5 µs before and 20.5 to 25.3 µs after, in six alternated samples of 40,000 requests each on a heavily loaded machine. The later build had other changes too.
 
 **Still true.** The connection itself comes from loopback, as behind any local reverse proxy, so the application must take addresses from the headers.
