@@ -23,3 +23,5 @@ deadlocked the instance. The loop now hands such an executor to a virtual thread
 **Test.** `BuilderOptionsTest` and gRPC's `TransparencyTest`.
 
 **Cost.** Callers with different user agents or authorities no longer share the callee's entries; `ignored_metadata` can remove the former. A channel with a retry policy is uncached.
+
+The tester's script for the baggage needed one change of its set-up, on the old code too: it now compiles the test classes that Maven resolves. Its check is unchanged.
