@@ -43,9 +43,14 @@ public final class Batch {
       long argumentFingerprint,
       String functionTableName)
       implements Operation {
+    /** Creates an update whose function is declared for the table of {@code key}. */
+    public Apply(Key<?> key, String functionName, byte[] argument, long argumentFingerprint) {
+      this(key, functionName, argument, argumentFingerprint, key.getTable().getName());
+    }
+
     /** Creates an update that describes no type. */
     public Apply(Key<?> key, String functionName, byte[] argument) {
-      this(key, functionName, argument, EncodedUpdates.NO_FINGERPRINT, key.getTable().getName());
+      this(key, functionName, argument, EncodedUpdates.NO_FINGERPRINT);
     }
   }
 
