@@ -17,6 +17,24 @@ LANGUAGE sql STABLE AS $$
     AND relpersistence <> 't' AND oid NOT IN (SELECT id FROM cacheable)
 $$;
 
+-- Whether the setting of PostgreSQL 17 is off in this session, or may be in another one. A session
+-- that began before the installation follows the configuration file.
+CREATE OR REPLACE FUNCTION pulse.are_event_triggers_off() RETURNS boolean LANGUAGE plpgsql STABLE
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('event_triggers', true) IS NULL THEN
+    RETURN false;
+  ELSIF has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE') THEN
+    IF EXISTS (SELECT FROM pg_file_settings WHERE applied AND lower(name) = 'event_triggers' AND setting ~* '^(of|f|n|0)') THEN
+      RETURN true;
+    END IF;
+  END IF;
+  RETURN current_setting('event_triggers') = 'off' OR EXISTS (
+    SELECT FROM pg_db_role_setting, unnest(setconfig) AS assignment
+    WHERE assignment ~* '^event_triggers=(of|f|n|0)'
+      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())));
+END $$;
+
 -- Hashes row versions, so a change that was undone shows too, unless it was a new membership.
 CREATE OR REPLACE FUNCTION pulse.hash_catalog() RETURNS bigint LANGUAGE plpgsql STABLE
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -36,7 +54,7 @@ BEGIN
     UNION ALL SELECT concat_ws(' ', xmin, setdatabase, setrole) FROM pg_db_role_setting
       WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_event_trigger WHERE starts_with(evtname, 'pulse_ddl_')
-    UNION ALL SELECT nullif(current_setting('event_triggers', true), 'on')
+    UNION ALL SELECT 'event_triggers' WHERE pulse.are_event_triggers_off()
     UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass
     UNION ALL SELECT id::text FROM pulse.list_shadowing_relations()
     -- REASSIGN OWNED changes all objects of a role, so its oldest one stands for them.

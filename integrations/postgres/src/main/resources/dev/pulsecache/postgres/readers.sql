@@ -61,11 +61,8 @@ BEGIN
     WHEN (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtenabled = 'A'
             AND evtname IN ('pulse_ddl_start', 'pulse_ddl_end', 'pulse_ddl_drop'))
       THEN 'DDL is not tracked; run "pulse postgres install" as a superuser'
-    WHEN current_setting('event_triggers', true) = 'off' OR EXISTS (
-        SELECT FROM pg_db_role_setting, unnest(setconfig) AS assignment
-        WHERE assignment ~* '^event_triggers=(of|f|n|0)' AND (setdatabase = 0 AND setrole <> 0
-          OR setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())))
-      THEN 'DDL is not tracked, because event_triggers is off in this session, or by default for the database or a role'
+    WHEN pulse.are_event_triggers_off()
+      THEN 'DDL may be untracked, because event_triggers is off for this session, a role, the database or the server'
     WHEN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass AND tgenabled = 'A')
       THEN 'the commit check is disabled; run "pulse postgres install" as a superuser'
     WHEN NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN 'no table is tracked; run "pulse postgres track"'

@@ -91,17 +91,18 @@ final class PinnedSettingsTest extends TrackerTestBase {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "DATABASE postgres RESET event_triggers",
-        "ROLE migrator SET event_triggers = false"
-      })
+      strings = {"SYSTEM SET event_triggers = off", "ROLE migrator SET event_triggers = false"})
   void doesNotCacheWhileEventTriggersMayBeOff(String change) throws Exception {
     assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 17);
-    executeSql(connection, "CREATE ROLE migrator; ALTER " + change);
+    int script = addQueryScript(tracker, BYTES_SQL);
+    executeSql(connection, "CREATE ROLE migrator");
     try (AutoCloseable _ = () -> executeSql(connection, "DROP ROLE migrator")) {
-      reloadConfiguration("SET event_triggers = off");
+      cluster.callUntilCached(READER, SCRIPT, script);
 
-      assertMissMessage(addQueryScript(tracker, BYTES_SQL), "event_triggers is off");
+      executeSql(connection, "ALTER " + change);
+
+      assertDropped(script);
+      assertMissMessage(script, "event_triggers is off");
     }
   }
 
