@@ -67,11 +67,14 @@ END $$;
 
 -- Shows a query a membership that is granted and revoked between two polls, and a bypass of row
 -- security that no poll has seen yet. The reader may lack the right to read these catalogs.
+-- Every query calls it, so it has no search_path of its own, and every name must be qualified.
 CREATE OR REPLACE FUNCTION pulse.hash_roles(reader name) RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL RESTRICTED
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER AS $$
 BEGIN
-  RETURN (SELECT coalesce(sum((hashoidextended(roleid, member::bigint) >> 32)::int), 0) FROM pg_auth_members)
-    + (SELECT (rolsuper OR rolbypassrls)::int FROM pg_roles WHERE rolname = reader);
+  RETURN (SELECT pg_catalog.sum(term) FROM (
+    SELECT pg_catalog.hashint8(pg_catalog.hashoidextended(roleid, member::bigint)) FROM pg_catalog.pg_auth_members
+    UNION ALL SELECT (rolsuper OR rolbypassrls)::int FROM pg_catalog.pg_roles
+      WHERE rolname OPERATOR(pg_catalog.=) reader) AS terms(term));
 END $$;
 
 -- Identifies one start of one server. A physical copy has the same system identifier.
