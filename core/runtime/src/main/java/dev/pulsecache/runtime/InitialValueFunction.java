@@ -2,6 +2,7 @@ package dev.pulsecache.runtime;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.determinism.CheckedCode;
 import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.determinism.CodePolicy;
@@ -32,7 +33,9 @@ public final class InitialValueFunction {
   <V> InitialValueFunction(Table<V> table, Function<Key<V>, V> function) {
     this.table = table;
     this.function = function;
-    this.encodedFunction = key -> table.getCodec().encode(function.apply(Key.decode(table, key)));
+    this.encodedFunction =
+        key ->
+            JsonCodec.encodeExpectation(table.getCodec(), function.apply(Key.decode(table, key)));
     this.name = "for the initial values of table " + table.getName();
   }
 

@@ -26,7 +26,7 @@ public final class LossyResponses {
       throw new IllegalArgumentException(
           "the response would not read back as it was written; its service's log names the field");
     }
-    return codec.decode(body);
+    return JsonCodec.decodeResponse(codec, body);
   }
 
   private static boolean hasMark(byte[] body) {
