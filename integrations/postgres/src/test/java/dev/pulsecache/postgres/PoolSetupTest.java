@@ -110,7 +110,23 @@ final class PoolSetupTest extends TrackerTestBase {
           public Connection getConnection() throws SQLException {
             return pool.getConnection();
           }
+
+          // A commit during the database's first advance needs a connection outside this pool.
+          @Override
+          public boolean isWrapperFor(Class<?> type) throws SQLException {
+            return pool.isWrapperFor(type);
+          }
+
+          @Override
+          public <T> T unwrap(Class<T> type) throws SQLException {
+            return pool.unwrap(type);
+          }
         };
+    pool.getConnection().close(); // Starts the pool.
+    assertThat(
+            Connections.<Integer>useSecondConnection(
+                wrapper, _ -> pool.getHikariPoolMXBean().getActiveConnections()))
+        .isZero();
     SqlFunction<String> failure =
         session -> {
           throw new SQLException("not found: " + executeSql(session, sql));
