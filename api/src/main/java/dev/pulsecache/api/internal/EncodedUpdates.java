@@ -97,14 +97,14 @@ public final class EncodedUpdates {
     Optional<V> current = Optional.ofNullable(stored).map(rowType.getCodec()::decode);
     Update<V, R> update = function.body().apply(current, decodedArgument);
     V value = update.value();
-    // A deleted row that is returned keeps the fields of other versions.
-    byte[] result =
-        stored != null
-                && value == null
-                && isSameObject(current.orElse(null), update.result())
-                && returnsRowType(function)
-            ? stored
-            : function.resultCodec().encode(update.result());
+    byte[] result = function.resultCodec().encode(update.result());
+    if (value == null
+        && isSameObject(current.orElse(null), update.result())
+        && returnsRowType(function)) {
+      // A deleted row that is returned keeps the fields of other versions.
+      RowSchema schema = rowType.findSchema(result);
+      result = schema == null ? result : schema.mergeUnknownFields(stored, result);
+    }
     Outcome outcome =
         value == null
             ? new Outcome(null, RowStamp.NONE, result)

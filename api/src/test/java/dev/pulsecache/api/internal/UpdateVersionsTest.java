@@ -122,6 +122,30 @@ class UpdateVersionsTest {
         .hasMessageContainingAll("update function change", "a new name");
   }
 
+  static final class Order {
+    public int cents;
+  }
+
+  @Test
+  void deletedRowIsReturnedWithTheFunctionsChangesAndItsUnknownFields() {
+    var function =
+        UpdateFunction.of(
+            "close",
+            Table.of("orders", Order.class),
+            Integer.class,
+            Order.class,
+            (row, fee) -> {
+              Order order = row.orElseThrow();
+              order.cents += fee;
+              return new Update<>(null, order);
+            });
+
+    var update =
+        function.applyEncoded("{\"cents\":500,\"x\":7}".getBytes(UTF_8), "50".getBytes(UTF_8));
+
+    assertThat(update.result()).asString(UTF_8).isEqualTo("{\"cents\":550,\"x\":7}");
+  }
+
   @Test
   void refusesKeyOfTableWithAnotherVersion() {
     var function = createFunction(PRODUCTS, Codec.json(Long.class), (row, _) -> row);
