@@ -47,4 +47,5 @@ A model tester broke three parts of the first version:
 ## What remains
 
 Binary content; writers of different services; update functions; Spring and gRPC applications, which have no build; old and new workers behind one sidecar;
-a change that only a setting or a flag selects; and a move of such a row to another key.
+a change that only a setting or a flag selects; a move of such a row to another key; and a put that drops a member from one array element
+while it removes another element.

@@ -11,7 +11,7 @@ Refusing every delete of a partly read row would be complete and shorter. But th
 the order, delete the cart) after its first write, and would do so for ever after a rollback.
 
 The first fix refused the delete after any put. A model tester showed that a token rotation then left both rows, and that a row which an update function deletes
-and returns still lost its field. Both now carry the fields with the object. At first the store returned the stored bytes for it, which a second tester showed to drop the function's own changes of a mutable row. A changed copy that is put in a write of its own still leaves both rows.
+and returns still lost its field. Both now carry the fields with the object. At first the store returned the stored bytes for it, which a second tester showed to drop the function's own changes of a mutable row. It also found that an update's result ended the protection, and that a plain copy with fields in its list elements could not be changed any more; such fields now go only with a known move. A changed copy that is put in a write of its own still leaves both rows.
 
 Still open: a delete, followed by a separate put of a *changed* value under *another* key. It looks like the creation of an unrelated row, and a refusal would come too late.
 So is a move that spans two handler runs.

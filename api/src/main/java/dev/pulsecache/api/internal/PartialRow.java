@@ -3,6 +3,8 @@ package dev.pulsecache.api.internal;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A stored row that may have fields of another version, which its decoded value lacks. */
@@ -58,6 +60,21 @@ public final class PartialRow {
     } catch (TypeConflictException e) {
       return null;
     }
+  }
+
+  /** Returns whether an array of the row differs from its decoded form. */
+  public boolean hasFieldInArray() {
+    byte[] declared = encodeDeclaredFields();
+    return declared == null
+        || hasDifferentArray(JsonTrees.parseTree(declared), JsonTrees.parseTree(stored));
+  }
+
+  private static boolean hasDifferentArray(Object declared, @Nullable Object actual) {
+    if (declared instanceof Map<?, ?> fields && actual instanceof Map<?, ?> actualFields) {
+      return fields.entrySet().stream()
+          .anyMatch(field -> hasDifferentArray(field.getValue(), actualFields.get(field.getKey())));
+    }
+    return actual instanceof List<?> && !actual.equals(declared);
   }
 
   /** Returns whether a row of {@code other} can contain this row's value. */

@@ -219,6 +219,18 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The removed element seems to explain the missing member",
+      withExceptions = AssertionError.class)
+  void earlierBuildRemovesNoMemberWhileItRemovesAnotherElement() {
+    startStore();
+    startDeployment();
+    putProduct(READER, "cart", "[" + CAKE + "," + PIE + "]");
+
+    assertOldBuildIsRefused(PRODUCTS.getKey("cart"), "[{\"name\":\"cake\"}]".getBytes(UTF_8));
+  }
+
+  @Test
   @ExpectedToFail(value = "Binary content shows no members", withExceptions = AssertionError.class)
   void earlierBuildRemovesNoFieldOfBinaryRow() {
     startStore();

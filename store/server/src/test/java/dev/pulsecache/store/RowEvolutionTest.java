@@ -86,6 +86,14 @@ final class RowEvolutionTest {
           OldUser.class,
           (user, _) -> new Update<>(null, user.orElseThrow()));
 
+  private static final UpdateFunction<OldUser, Boolean, OldUser> TOUCH =
+      UpdateFunction.of(
+          "touch",
+          OLD_USERS,
+          Boolean.class,
+          OldUser.class,
+          (user, _) -> new Update<>(user.orElseThrow(), user.orElseThrow()));
+
   private static StoreCluster cluster;
 
   @BeforeAll
@@ -99,6 +107,7 @@ final class RowEvolutionTest {
             registry -> {
               registry.addUpdateFunction(ADD_VISITS);
               registry.addUpdateFunction(TAKE);
+              registry.addUpdateFunction(TOUCH);
             });
   }
 
@@ -228,6 +237,43 @@ final class RowEvolutionTest {
 
     runWithStore(
         store -> assertThat(store.get(NEW_USERS.getKey("token-3"))).hasValue(new NewUser(1, "a")));
+  }
+
+  record OldTeam(List<OldUser> users) {}
+
+  record NewTeam(List<NewUser> users) {}
+
+  @Test
+  void copyOfRowWithNewFieldInArrayStaysWritable() {
+    Table<OldTeam> teams = Table.of("teams", OldTeam.class).withPartitionParts(0);
+    Table<NewTeam> newTeams = Table.of("teams", NewTeam.class).withPartitionParts(0);
+    var team = new NewTeam(List.of(new NewUser(1, "a")));
+    runWithStore(store -> store.put(newTeams.getKey(1), team));
+    runWithStore(
+        store -> {
+          store.put(teams.getKey(2), store.get(teams.getKey(1)).orElseThrow());
+          store.put(teams.getKey(2), new OldTeam(List.of(new OldUser(9))));
+        });
+
+    runWithStore(
+        store -> {
+          OldTeam moved = store.get(teams.getKey(1)).orElseThrow();
+          store.commit(new Batch().put(teams.getKey(3), moved).delete(teams.getKey(1)));
+          assertThat(store.get(newTeams.getKey(3))).hasValue(team);
+        });
+  }
+
+  @Test
+  void updateBeforeMoveKeepsItsProtection() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("visited"), new NewUser(1, "a"));
+          OldUser user = store.get(OLD_USERS.getKey("visited")).orElseThrow();
+          store.update(OLD_USERS.getKey("visited"), TOUCH, true);
+          store.put(OLD_USERS.getKey("visited-next"), user);
+          store.delete(OLD_USERS.getKey("visited"));
+          assertThat(store.get(NEW_USERS.getKey("visited-next"))).hasValue(new NewUser(1, "a"));
+        });
   }
 
   @Test

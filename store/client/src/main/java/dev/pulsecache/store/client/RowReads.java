@@ -1,6 +1,7 @@
 package dev.pulsecache.store.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
@@ -57,6 +58,17 @@ final class RowReads {
     }
   }
 
+  /** Records a row that an update function returns, which it may have deleted. */
+  <V> void recordResult(Key<V> key, byte[] body, V value) {
+    // Only a deleted row is returned with the fields of other versions.
+    if (PartialRow.findPartialRow(key.getTable(), body, value) != null) {
+      recordRow(key, body, value);
+      synchronized (this) {
+        recordDelete(key);
+      }
+    }
+  }
+
   synchronized void recordKey(Key<?> key) {
     readKeys.add(key);
   }
@@ -76,10 +88,15 @@ final class RowReads {
     }
     Set<Key<?>> deletedKeys = new HashSet<>();
     Set<Key<?>> recreatedKeys = new HashSet<>();
+    Set<Key<?>> movedKeys =
+        operations.stream()
+            .filter(operation -> operation instanceof Batch.Put put && put.value() == null)
+            .map(Batch.Operation::key)
+            .collect(toSet());
     List<Batch.Operation> copies = new ArrayList<>();
     for (Batch.Operation operation : operations) {
       Key<?> key = operation.key();
-      Batch.Operation copy = findCompleteCopy(operation);
+      Batch.Operation copy = findCompleteCopy(operation, movedKeys);
       copies.add(copy == null ? operation : copy);
       if (operation instanceof Batch.Put put && put.value() == null) {
         deletedKeys.add(key);
@@ -99,8 +116,12 @@ final class RowReads {
     return completed;
   }
 
-  /** Returns null unless {@code operation} puts the object of a partial row under another key. */
-  private Batch.@Nullable Operation findCompleteCopy(Batch.Operation operation) {
+  /**
+   * Returns null unless {@code operation} puts the object of a partial row under another key. A
+   * field in an array would block later changes of that array, so it goes only with a known move.
+   */
+  private Batch.@Nullable Operation findCompleteCopy(
+      Batch.Operation operation, Set<Key<?>> movedKeys) {
     if (!(operation instanceof Batch.Put put) || put.value() == null) {
       return null;
     }
@@ -109,6 +130,9 @@ final class RowReads {
     byte[] merged =
         row != null
                 && row.canCopyFields()
+                && (movedKeys.contains(source)
+                    || deletedRowsByKey.containsKey(source)
+                    || !row.hasFieldInArray())
                 && put.key().getTable().getCodec() instanceof JsonCodec<?>
             ? row.mergeInto(put.value())
             : null;

@@ -168,12 +168,13 @@ final class ScopedStore implements StoreWriter {
 
   /** A function that deletes its row may return it, for the handler to put elsewhere. */
   private <V, R> R decodeResult(Key<V> key, UpdateFunction<V, ?, R> function, byte[] body) {
-    R result = function.resultCodec().decode(body);
-    if (EncodedUpdates.returnsRowType(function)) {
-      @SuppressWarnings("unchecked") // R is V.
-      V row = (V) result;
-      reads.recordRow(key, body, row);
+    if (!EncodedUpdates.returnsRowType(function)) {
+      return JsonCodec.decodeResponse(function.resultCodec(), body);
     }
+    R result = function.resultCodec().decode(body);
+    @SuppressWarnings("unchecked") // R is V.
+    V row = (V) result;
+    reads.recordResult(key, body, row);
     return result;
   }
 
