@@ -3,7 +3,7 @@
 - **Found by:** a model tester.
 - **Symptom:** A handler kept the phone number if `patch.phone() == null`. With a record as the request, 10 of 10 patches without a phone erased it.
 - **Cause:** An omitted `Optional` component decodes as empty, so the branch never ran.
-- **Fix:** `RecordPatches` reads the handler's bytecode at registration, and refuses code that treats a null component differently from an empty one. A defensive test before `isPresent`, `isEmpty`, `ifPresent` or `orElse` passes if both cases have the same effect; a model tester found that the first version refused `ifPresent`.
+- **Fix:** `RecordPatches` reads the handler's bytecode at registration, and refuses code that treats a null component differently from an empty one. Two model testers found defensive tests that it refused. A test now passes if its null case throws, or unless the code visibly handles an empty value in another way: by a constant fallback, by a branch of its own, or by passing the `Optional` on.
 - **Test:** `RecordPatchesTest`
 - **Cost:** Only at registration, and only for requests with `Optional` components.
 

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -246,18 +247,23 @@ public final class RecordPatches {
       }
     }
 
-    /** Returns whether null leads where an empty value does, or is replaced by one. */
+    /** Returns whether null is refused, or may have the effect of an empty value. */
     boolean treatsNullAsEmpty(int testIndex) {
       int nullIndex = findSuccessor(testIndex, Opcode.IFNULL);
       int valueIndex = findSuccessor(testIndex, Opcode.IFNONNULL);
-      if (callsOptional(nullIndex, "empty")) {
+      if (callsOptional(nullIndex, "empty") || throwsAt(nullIndex)) {
         return true;
       }
       for (int index = valueIndex; index < valueIndex + MAX_TEST_DISTANCE; index++) {
-        if (callsOptional(index, "ifPresent")) {
-          return index + 1 == nullIndex;
-        } else if (callsOptional(index, "orElse")) {
-          return pushSameValue(instructions.get(index - 1), instructions.get(nullIndex));
+        if (callsOptional(index, "orElse")) {
+          // Only a constant shows that an empty value clears a field.
+          return !(instructions.get(index - 1) instanceof ConstantInstruction fallback)
+              || (instructions.get(nullIndex) instanceof ConstantInstruction other
+                  && fallback.constantValue().equals(other.constantValue()));
+        } else if (Stream.of(
+                "ifPresent", "map", "flatMap", "filter", "stream", "or", "orElseGet", "orElseThrow")
+            .anyMatch(findOptionalMethod(index)::equals)) {
+          return true;
         }
         boolean testsPresence = callsOptional(index, "isPresent");
         if (testsPresence || callsOptional(index, "isEmpty")) {
@@ -268,13 +274,15 @@ public final class RecordPatches {
       return false;
     }
 
-    private static boolean pushSameValue(Instruction left, Instruction right) {
-      return left instanceof ConstantInstruction constant
-          ? right instanceof ConstantInstruction other
-              && constant.constantValue().equals(other.constantValue())
-          : left instanceof LoadInstruction load
-              && right instanceof LoadInstruction otherLoad
-              && load.slot() == otherLoad.slot();
+    /** Returns whether the code at {@code start} throws before it branches or returns. */
+    private boolean throwsAt(int start) {
+      return instructions.stream()
+          .skip(start)
+          .map(instruction -> instruction.opcode().kind())
+          .filter(
+              Set.of(Opcode.Kind.THROW_EXCEPTION, Opcode.Kind.BRANCH, Opcode.Kind.RETURN)::contains)
+          .findFirst()
+          .equals(Optional.of(Opcode.Kind.THROW_EXCEPTION));
     }
 
     /** Returns the index that follows the branch at {@code index} if {@code condition} holds. */
@@ -286,10 +294,16 @@ public final class RecordPatches {
     }
 
     private boolean callsOptional(int index, String name) {
+      return findOptionalMethod(index).equals(name);
+    }
+
+    /** Returns an empty name unless the instruction calls a method of an {@code Optional}. */
+    private String findOptionalMethod(int index) {
       return index < instructions.size()
-          && instructions.get(index) instanceof InvokeInstruction call
-          && OPTIONAL_TYPES.contains(call.owner().asSymbol())
-          && call.name().equalsString(name);
+              && instructions.get(index) instanceof InvokeInstruction call
+              && OPTIONAL_TYPES.contains(call.owner().asSymbol())
+          ? call.name().stringValue()
+          : "";
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.internal.RowSchema.Node;
-import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,9 +14,9 @@ import tools.jackson.databind.deser.DeserializationProblemHandler;
 
 /**
  * Refuses a request or response of another version that would decode to a wrong value because a
- * field is skipped. That is so if the object also lacks a field of the same JSON type, which may be
- * the same one under another name, or if it is a request and the field has a value. Thread-safe.
- * See journal/bugs/renamed-field.md.
+ * field is skipped. That is so if the object also lacks a primitive field of the same JSON type,
+ * which may be the same one under another name, or if it is a request and the field has a value.
+ * Thread-safe. See journal/bugs/renamed-field.md.
  *
  * <p>Jackson reports each skipped field to this handler, so JSON without one is not examined. A row
  * outlives its versions, so a guess would make it unreadable for good; see {@link RenameMarks}.
@@ -32,8 +31,8 @@ final class SkippedFields extends DeserializationProblemHandler {
   private final AtomicLong skipCount = new AtomicLong();
 
   /**
-   * @param writtenFieldsByIndex for each bean that does not ignore all unknown fields, the fields
-   *     that it reads and never omits
+   * @param writtenFieldsByIndex for each bean that does not ignore all unknown fields, the
+   *     primitives that it reads and never omits
    * @param derivedNames the fields that some bean writes and does not read
    */
   SkippedFields(
@@ -108,9 +107,14 @@ final class SkippedFields extends DeserializationProblemHandler {
       return "lacks the field '%s', and has the unknown field '%s'"
           .formatted(missingName, field.getKey());
     }
-    return isRequest && !MissingArgumentFields.EMPTY_VALUES.contains(field.getValue())
+    return isRequest && !isEmptyValue(field.getValue())
         ? "has a value in the field '%s', which the handler would ignore".formatted(field.getKey())
         : null;
+  }
+
+  private static boolean isEmptyValue(Object value) {
+    return MissingArgumentFields.EMPTY_VALUES.contains(value)
+        || (value instanceof JsonTrees.Literal(String text) && text.matches("0\\.0+"));
   }
 
   private static @Nullable String findMissingName(
@@ -124,19 +128,11 @@ final class SkippedFields extends DeserializationProblemHandler {
     return null;
   }
 
-  /** A type that is not named here may have any JSON form but a boolean. */
-  private static boolean mayHoldValue(JavaType type, Object value) {
-    Class<?> wrapped = MethodType.methodType(type.getRawClass()).wrap().returnType();
-    boolean isBoolean = BOOLEANS.contains(value);
-    if (JsonTrees.NULL.equals(value)) {
-      return false;
-    } else if (wrapped == Boolean.class) {
-      return isBoolean;
-    } else if (Number.class.isAssignableFrom(wrapped)) {
-      return value instanceof JsonTrees.Literal && !isBoolean;
-    } else if (wrapped == String.class) {
-      return value instanceof String;
-    }
-    return !isBoolean && (!type.isCollectionLikeType() || value instanceof List<?>);
+  private static boolean mayHoldValue(JavaType primitive, Object value) {
+    return primitive.hasRawClass(char.class)
+        ? value instanceof String
+        : value instanceof JsonTrees.Literal
+            && !JsonTrees.NULL.equals(value)
+            && BOOLEANS.contains(value) == primitive.hasRawClass(boolean.class);
   }
 }

@@ -348,7 +348,7 @@ final class TypeInspector {
     return index;
   }
 
-  /** An argument omits a null {@code Optional}, whatever its annotations say. */
+  /** Only primitives count, because another version may omit any null field. */
   private void recordWrittenFields(
       int index,
       BeanDescription description,
@@ -362,9 +362,7 @@ final class TypeInspector {
               if (!bean.hasProperty(field.getName())) {
                 derivedNames.add(field.getName());
               } else if (field instanceof BeanPropertyWriter writer
-                  && (!writer.willSuppressNulls() || isWrittenPrimitive(writer, description))
-                  && !writer.isUnwrapping()
-                  && !ArgumentJson.OPTIONAL_TYPES.contains(writer.getType().getRawClass())) {
+                  && isWrittenPrimitive(writer, description)) {
                 types.put(field.getName(), writer.getType());
               }
             });
@@ -383,9 +381,9 @@ final class TypeInspector {
       inclusion = owner.getClassInfo().getAnnotation(JsonInclude.class);
     }
     return field.getType().isPrimitive()
-        && inclusion != null
-        && inclusion.value() != JsonInclude.Include.NON_DEFAULT
-        && inclusion.value() != JsonInclude.Include.CUSTOM;
+        && (inclusion == null
+            || (inclusion.value() != JsonInclude.Include.NON_DEFAULT
+                && inclusion.value() != JsonInclude.Include.CUSTOM));
   }
 
   /** Jackson's deserializer lists neither such an id nor its property. */

@@ -65,7 +65,8 @@ class RecordPatchesTest {
   @Test
   void refusesCodeThatTellsNullFromEmpty() {
     assertRefused(
-        Direct.class, (row, patch) -> (patch.phone() == null ? row : patch.phone()).orElse(""));
+        Direct.class,
+        (row, patch) -> patch.phone() == null ? row.orElseThrow() : patch.phone().orElse(""));
     assertRefused(Passed.class, (_, patch) -> selectPhone(1, patch.name(), patch.phone()));
     assertRefused(SelfApplying.class, (row, patch) -> patch.applyTo(row.orElse("")));
     assertRefused(
@@ -114,7 +115,14 @@ class RecordPatchesTest {
                 declareFunction(
                     Guarded.class,
                     (row, request) -> {
-                      var text = new StringBuilder();
+                      if (request.phone() == null) {
+                        throw new IllegalArgumentException("no phone");
+                      }
+                      var text =
+                          new StringBuilder(
+                              request.phone() == null
+                                  ? row.toString()
+                                  : request.phone().orElse(row.toString()));
                       if (request.phone() != null) {
                         request.phone().ifPresent(phone -> text.append(row).append(phone));
                       }

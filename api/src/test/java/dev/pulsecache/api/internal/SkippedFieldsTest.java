@@ -113,6 +113,10 @@ class SkippedFieldsTest {
     assertThat(convertValue(CAKE, Extended.class)).isEqualTo(new Extended("cake", 499, null));
     assertThat(convertValue(extended, Renamed.class)).isEqualTo(new Renamed("cake", 499));
     assertThat(convertValue(CAKE, Replaced.class)).isEqualTo(new Replaced("cake", 0));
+    record Noted(String name, String note) {}
+    record Colored(String name, String color) {}
+    assertThat(convertValue(new Colored("cake", "red"), Noted.class))
+        .isEqualTo(new Noted("cake", null));
     assertThat(convertValue(CAKE, Sparse.class)).isEqualTo(new Sparse("cake", null));
   }
 
