@@ -6,4 +6,4 @@
 - **Fix:** Being told is now a field of the status, which lasts 10 s. A replica goes on only after a round in which every member reports it, and its marker stays until it has caught up. For a stopped replica, the file `accepts-loss` has the same effect, so no evidence is deleted. An empty shard also needs a majority of complete disks, or `store init`.
 - **Test:** `RollbackTest.lossIsAcceptedOnlyOnceEveryReplicaIsTold`, `StateDirectoryTest.continuesWithOneDirectoryOnceTheLossIsAccepted`, `DataIdentityTest.emptyDiskFromTheCreationDoesNotStandInForTwoUnmountedOnes`
 - **Cost:** For stopped replicas on several hosts, the command must run on each.
-- **Limits:** If the answer of the last replica is lost, the command fails although all were told.
+- **Limits:** A tester of this fix paused the last replica, which ran the timed-out request when it resumed. The command now first checks that all answer (`AcceptLossRouteTest`). If one fails after that, the outcome is unknown, and the message says so.

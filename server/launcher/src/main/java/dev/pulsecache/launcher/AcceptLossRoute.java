@@ -39,22 +39,29 @@ public final class AcceptLossRoute {
 
   /**
    * Returns false if no replica of {@code shard} was waiting for this decision. The replicas act
-   * only once all have been told, so a request that is refused leaves the shard unchanged.
+   * only once all have been told. None is told unless all answer, because a paused one would run
+   * the request when it resumes.
    */
   public static boolean acceptLoss(AdminClient client, ShardConfig shard)
       throws IOException, InterruptedException {
+    for (ReplicaConfig replica : shard.replicas()) {
+      try {
+        var _ = client.getText(replica.adminAddress(), "/healthz").get();
+      } catch (ExecutionException e) {
+        throw new IOException(
+            "all replicas of shard %d must be running, but the request to %s at %s failed: %s"
+                .formatted(shard.index(), replica.id(), replica.adminAddress(), e.getCause()),
+            e);
+      }
+    }
     if (!tellReplicas(client, shard)) {
       return false;
     }
     // A replica that was still collecting its peers' statuses has ignored the first request.
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Thread.sleep(RETRY_INTERVAL);
-      try {
-        if (!tellReplicas(client, shard)) {
-          return true;
-        }
-      } catch (IOException e) {
-        throw new IOException("the loss may have been accepted, and then: " + e.getMessage(), e);
+      if (!tellReplicas(client, shard)) {
+        return true;
       }
     }
     throw new IOException(
@@ -70,7 +77,7 @@ public final class AcceptLossRoute {
         wasWaiting |= client.postJson(replica.adminAddress(), PATH, Map.of(), Boolean.class).get();
       } catch (ExecutionException e) {
         throw new IOException(
-            "all replicas of shard %d must be running, but the request to %s at %s failed: %s"
+            "shard %d may have accepted the loss, or may do so within 10 s, but the request to %s at %s failed: %s"
                 .formatted(shard.index(), replica.id(), replica.adminAddress(), e.getCause()),
             e);
       }

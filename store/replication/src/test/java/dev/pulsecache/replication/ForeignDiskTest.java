@@ -92,6 +92,7 @@ class ForeignDiskTest extends GroupTestBase {
 
   @Test
   void twoDisksOfALaterStoreDoNotVouchForEachOther() throws IOException {
+    other.hasSyncRecords = true;
     addMembers(group);
     addMembers(other);
     group.startAll();

@@ -139,37 +139,49 @@ record DiskEvidence(
     if (!local.conflictsWithAny(peers)) {
       return Verdict.CURRENT;
     }
-    boolean isExposed =
-        syncRecord == Comparison.DATA_BEHIND || syncRecord == Comparison.DATA_FORKED;
-    return isExposed && local.conflictsWithAny(peers.stream().filter(this::isTrusted).toList())
+    return isExposed() && local.conflictsWithAny(peers.stream().filter(this::isTrusted).toList())
         ? Verdict.SUPERSEDED
         : Verdict.CONFLICTING;
   }
 
   private Verdict compareWithMajorities(List<List<ReplicaStatus>> majorities) {
     if (majorities.stream().noneMatch(local::conflictsWithAny)) {
-      return Verdict.CURRENT;
+      boolean isContested =
+          majorities.stream()
+              .anyMatch(
+                  majority ->
+                      peers.stream()
+                          .anyMatch(peer -> peer.complete() && mayBeNewer(peer, majority)));
+      return isContested ? Verdict.CONFLICTING : Verdict.CURRENT;
     }
     return majorities.stream()
-            .allMatch(majority -> local.conflictsWithAny(majority) && !mayBeRolledBack(majority))
+            .allMatch(
+                majority ->
+                    local.conflictsWithAny(majority)
+                        && (isExposed() || !mayBeNewer(local, majority)))
         ? Verdict.SUPERSEDED
         : Verdict.CONFLICTING;
   }
 
   /**
-   * Returns whether the local disk may be the only current one. A later store's disk beside a
-   * current majority has the same bytes, unless a sync record or a witness tells them apart.
+   * Returns whether {@code disk} may be the only current one, which looks like a later store's disk
+   * beside a current majority. A proof does not refute a trusted disk, because it stays on a host
+   * from which its replica has moved.
    */
-  private boolean mayBeRolledBack(List<ReplicaStatus> majority) {
-    IncarnationHandshake.State own = local.registration();
-    return local.complete()
+  private static boolean mayBeNewer(ReplicaStatus disk, List<ReplicaStatus> majority) {
+    IncarnationHandshake.State state = disk.registration();
+    return disk.conflictsWithAny(majority)
         && majority.stream()
-            .filter(local::conflictsWith)
+            .filter(disk::conflictsWith)
             .allMatch(
                 member ->
-                    !member.isWitness()
-                        && own.knowsSuccessorOf(member.registration())
-                        && !member.registration().knowsSuccessorOf(own));
+                    !(disk.complete() ? member.recovered() : member.isWitness())
+                        && state.knowsSuccessorOf(member.registration())
+                        && !member.registration().knowsSuccessorOf(state));
+  }
+
+  private boolean isExposed() {
+    return syncRecord == Comparison.DATA_BEHIND || syncRecord == Comparison.DATA_FORKED;
   }
 
   /**

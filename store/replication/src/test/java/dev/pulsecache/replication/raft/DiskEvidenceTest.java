@@ -14,8 +14,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every combination of disks, hosts and silent members, up to the order of equal members. */
 class DiskEvidenceTest {
@@ -78,6 +81,38 @@ class DiskEvidenceTest {
     }
   }
 
+  /** With proofs, the two others have started again on hosts from which they had moved. */
+  @ParameterizedTest
+  @CsvSource({"RUNNING,PROVEN", "PROVEN,PROVEN", "REBOOTED,PROVEN", "RECORD_MISSING,REBOOTED"})
+  void twoCopiesFromBeforeARestartDoNotOutvoteTheCurrentDisk(Host currentHost, Host otherHost) {
+    var old = new Member(Origin.OLD_START, otherHost, /* isSilent= */ false);
+    var shard =
+        new ModelShard(
+            new ModelTimeline(Size.THREE, /* hasRestarts= */ true, /* laggingCount= */ 0),
+            List.of(new Member(Origin.CURRENT, currentHost, /* isSilent= */ false), old, old));
+
+    shard.runRounds(shard.replicas.reversed());
+
+    assertThat(findLoss(shard)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The disks equal those of a current majority beside one disk of a partial clone",
+      withExceptions = AssertionError.class)
+  void oneOldDiskBesideALaggingOneNeedsNoOperatorAfterAReboot() {
+    var shard =
+        new ModelShard(
+            new ModelTimeline(Size.THREE, /* hasRestarts= */ true, /* laggingCount= */ 1),
+            Stream.of(Origin.OLD_START, Origin.CURRENT, Origin.CURRENT)
+                .map(origin -> new Member(origin, Host.REBOOTED, /* isSilent= */ false))
+                .toList());
+
+    shard.runRounds(shard.replicas);
+
+    assertThat(shard.replicas).allMatch(Replica::isRunning);
+  }
+
   private static @Nullable String findFault(ModelTimeline timeline, List<Member> members) {
     for (boolean isReversed : List.of(false, true)) {
       var shard = new ModelShard(timeline, members);
@@ -111,23 +146,30 @@ class DiskEvidenceTest {
    */
   private static boolean isAmbiguous(ModelTimeline timeline, List<Member> members) {
     int voterCount = timeline.size.finalCount;
-    boolean hasWitness =
+    List<Host> upToDateHosts =
         members.stream()
             .limit(voterCount - timeline.laggingCount)
-            .anyMatch(member -> isCurrent(member) && member.host() != Host.REBOOTED);
+            .filter(DiskEvidenceTest::isCurrent)
+            .map(Member::host)
+            .toList();
+    boolean hasWitness =
+        upToDateHosts.contains(Host.RUNNING) || upToDateHosts.contains(Host.PROVEN);
     return members.stream().filter(member -> member.host() == Host.RUNNING).count()
             <= voterCount / 2
         && members.stream()
             .limit(voterCount)
-            .filter(member -> member.host() != Host.RECORD_MISSING)
             .anyMatch(
-                member ->
-                    switch (member.origin()) {
-                      case PARTIAL_CLONE -> true;
-                      case LATER_STORE, EARLIER_CLONE, LATER_CLONE -> !hasWitness;
-                      case OLD_START -> !hasWitness && timeline.laggingCount > 0;
-                      case CURRENT, EMPTY, OLD_LOG, EARLIER_STORE -> false;
-                    });
+                member -> {
+                  boolean isTrusted = member.host() != Host.RECORD_MISSING;
+                  return switch (member.origin()) {
+                    case PARTIAL_CLONE ->
+                        isTrusted || upToDateHosts.contains(Host.REBOOTED) || !hasWitness;
+                    case LATER_STORE, EARLIER_CLONE, LATER_CLONE ->
+                        isTrusted ? !upToDateHosts.contains(Host.RUNNING) : !hasWitness;
+                    case OLD_START -> isTrusted && !hasWitness && timeline.laggingCount > 0;
+                    case CURRENT, EMPTY, OLD_LOG, EARLIER_STORE -> false;
+                  };
+                });
   }
 
   /** An earlier member that counts five needs the operator to withdraw the change. */
