@@ -30,7 +30,8 @@ The checks use `Field.get` themselves, so their own reads suspend the run. Other
 ## HTTP clients
 
 Marking the run in the starter's router would miss a client that does not use the router, which is the faulty case. So the count is in the clients, and
-the router only cancels it. A missing event is then a miss.
+the router only cancels it. A missing event is then a miss. One count for the whole run was not enough: a retry cancelled an earlier request that
+a cache had answered. A link now accounts only for the request that its thread is executing.
 
 ## Framework configuration
 
@@ -41,8 +42,12 @@ the router only cancels it. A missing event is then a miss.
 | Compare the frameworks' object graphs on each hit | The [first starter](spring-inputs.md) did so for the application's fields. It cannot tell a cache from a setting either. |
 | **Hook the setters of the objects that a shared field may hold, and give every result a lifetime** | Chosen. It is not complete, so the rest has expected failures. |
 
-With a lifetime of 5 minutes, four tests of the live audit failed. The audit skipped each result within ten minutes of its expiry, to allow for other instances'
-clocks, so it would have compared no result of Spring or of a sidecar. The margin is now one minute. A larger skew can fail an audit wrongly, which only stops caching.
+With a lifetime of 5 minutes, four tests of the live audit failed. The audit skips each result within ten minutes of its expiry, to allow for other instances'
+clocks, so it compared no result of Spring or of a sidecar. The first repair, a margin of one minute, was wrong. A model tester showed that the audit then failed
+every method that reads the clock under an expiry of a few minutes, and with one such route a sidecar's whole service. The margin had been hiding those.
+
+The margin is ten minutes again, and the lifetime is an expiry on the monotonic clock only (`Expiry.after`), which the audit ignores. The wire format already had both
+clocks. A Spring run that has used an input which its expiry permits is also never compared, so a longer expiry no longer fails the audit. Shadow mode still compares it.
 
 ## Costs
 

@@ -1,5 +1,6 @@
 package dev.pulsecache.protocol;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,19 @@ public record Expiry(long epochMs, long monotonicNs) {
     long nowMs = clock.getEpochMs() + 1;
     long remainingMs = Math.clamp(epochMs, nowMs, nowMs + MAX_REMAINING_MS) - nowMs;
     return new Expiry(epochMs, nowNs + TimeUnit.MILLISECONDS.toNanos(remainingMs));
+  }
+
+  /**
+   * Returns the end of a lifetime that starts now. It has no wall-clock time, because it does not
+   * state that the output changes then, so the audit compares the result until the end.
+   */
+  public static Expiry after(Duration lifetime, Clock clock) {
+    long remainingNs =
+        Math.clamp(
+            TimeUnit.NANOSECONDS.convert(lifetime),
+            0,
+            TimeUnit.MILLISECONDS.toNanos(MAX_REMAINING_MS));
+    return new Expiry(Long.MAX_VALUE, clock.getMonotonicNs() + remainingNs);
   }
 
   public static Expiry min(@Nullable Expiry first, Expiry second) {

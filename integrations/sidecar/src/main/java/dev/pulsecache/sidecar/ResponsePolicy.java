@@ -53,7 +53,7 @@ final class ResponsePolicy {
       context.markUnsaved(UnsavedReason.UNMARKED_RESPONSE, mismatch.detail);
       logFirstMiss(request, "unmarked_response (" + mismatch.detail + ")");
     } else {
-      context.expireAt(requestTime.plus(maxLifetime));
+      context.limitLifetime(Duration.between(Instant.now(), requestTime.plus(maxLifetime)));
       // The key includes the request's directives, so they can limit the stored response.
       Duration maxAge = directives.findDuration("max-age");
       if (maxAge != null) {

@@ -139,7 +139,7 @@ class AdviceTest {
     "bean-reference, shared_state, ConcurrentHashMap",
     "initializer, shared_state, initializer",
     "data-source, shared_state, DriverManagerDataSource",
-    "lookup-with-expiry, shared_state, getBean",
+    "lookup-with-expiry, unlisted_call, getBean",
     "unknown, shared_state, DelegatingIntroductionInterceptor"
   })
   void namesInputThatLibraryReads(String kind, String reason, String className) throws IOException {

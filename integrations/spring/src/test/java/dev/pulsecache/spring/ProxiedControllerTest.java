@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.spring.method.CacheablePostProcessor;
+import dev.pulsecache.springtest.VatController;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -13,6 +14,7 @@ import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.mvc.method.annotation.ResponseEntityExceptionHandler;
 
 /** A proxy cannot pass a private or final method on to its target. */
 @SuppressWarnings("UnusedMethod") // Spring calls the private methods.
@@ -42,10 +44,21 @@ class ProxiedControllerTest {
     }
   }
 
+  static class InheritingController extends VatController {
+    @PulseCacheable
+    public int getGrossCents() {
+      return 100;
+    }
+  }
+
   /** Has the static method in which Kotlin computes a default argument. */
   @SuppressWarnings("IdentifierName")
   static class DefaultArgumentController extends PriceController {
     private int defaultPercent = 20;
+
+    int getVat(int percent) {
+      return percent;
+    }
 
     static int getVat$default(DefaultArgumentController controller) {
       return controller.defaultPercent;
@@ -55,9 +68,17 @@ class ProxiedControllerTest {
   /** Has the name that Kotlin gives an internal function. */
   @RestController
   @SuppressWarnings({"IdentifierName", "FieldCanBeFinal"})
-  static class ConstantController {
+  static class ConstantController extends ResponseEntityExceptionHandler {
     private final Integer vatPercent = Integer.valueOf("20");
     private int netCents = 100;
+
+    private int addVat(int cents) {
+      return netCents + cents;
+    }
+
+    static int addVat$default(ConstantController controller) {
+      return controller.addVat(0);
+    }
 
     @GetMapping("/proxied/vat")
     private int getVat() {
@@ -81,7 +102,8 @@ class ProxiedControllerTest {
     return Stream.of(
         new PrivateHandlerController(),
         new FinalAttributeController(),
-        new DefaultArgumentController());
+        new DefaultArgumentController(),
+        new InheritingController());
   }
 
   @ParameterizedTest

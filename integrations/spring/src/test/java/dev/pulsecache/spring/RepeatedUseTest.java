@@ -6,6 +6,7 @@ import static dev.pulsecache.spring.Requests.getCacheStatus;
 import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.Requests.waitForStatus;
 import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.config.AutowireCapableBeanFactory;
 import org.springframework.context.ApplicationContext;
 import org.springframework.data.jpa.repository.Query;
 import org.springframework.data.repository.Repository;
@@ -46,8 +49,10 @@ import org.springframework.http.HttpHeaders;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
 import org.springframework.http.client.ClientHttpResponse;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 
@@ -119,6 +124,12 @@ public class RepeatedUseTest {
     private int id = 1;
   }
 
+  static class LimitedTemplate extends JdbcTemplate {
+    LimitedTemplate(DataSource dataSource) {
+      super(dataSource);
+    }
+  }
+
   interface FeeMapper {
     @Select("SELECT #{id}")
     int selectField(Fee fee);
@@ -144,7 +155,25 @@ public class RepeatedUseTest {
     private final SqlSessionFactory sessions;
     private final Fee fee;
 
-    RepeatedController(CityQueries cities, DataSource dataSource, Fee fee) {
+    private final RestClient repeatingClient;
+    private final LimitedTemplate template;
+
+    RepeatedController(
+        CityQueries cities,
+        DataSource dataSource,
+        Fee fee,
+        RestClient.Builder builder,
+        AutowireCapableBeanFactory beanFactory) {
+      // It has no definition, which would replace the other tests' template.
+      template = beanFactory.createBean(LimitedTemplate.class);
+      repeatingClient =
+          builder
+              .requestInterceptor(
+                  (request, body, execution) -> {
+                    execution.execute(request, body).close();
+                    return execution.execute(request, body);
+                  })
+              .build();
       this.cities = cities;
       this.fee = fee;
       var configuration =
@@ -166,6 +195,19 @@ public class RepeatedUseTest {
     @GetMapping("/repeated/shared/{kind}")
     String readForCaller(@PathVariable String kind) {
       return readUnchecked(kind);
+    }
+
+    @PulseCacheable(cacheAtCallers = true)
+    @GetMapping("/repeated/page-size")
+    int getPageSize(@RequestParam(defaultValue = "${repeated.page-size:20}") int size) {
+      return size;
+    }
+
+    @PulseCacheable
+    @GetMapping("/repeated/code")
+    String createCode() {
+      PulseCache.expireAt(Instant.now().plusSeconds(3600));
+      return UUID.randomUUID().toString();
     }
 
     /** After an assignment, callers get no further result of this method. */
@@ -200,6 +242,15 @@ public class RepeatedUseTest {
             case "region" -> REGION.get();
             case "client" ->
                 cachingClient.get().uri("http://127.0.0.1/rate").retrieve().body(String.class);
+            case "client-before-retry" ->
+                readUnchecked("client") + readUnchecked("retry").substring(1);
+            case "retry" ->
+                repeatingClient
+                    .get()
+                    .uri("http://back/repeated/shared/region")
+                    .retrieve()
+                    .body(String.class);
+            case "template" -> template.queryForList("VALUES (1), (2)").size();
             case "bits-with-expiry" -> bits.length() + 1;
             case "clock-and-bits-with-expiry" -> clockAndBits.size() - 2;
             case "call-with-expiry" -> Runtime.getRuntime().availableProcessors() > 0 ? 1 : 0;
@@ -211,6 +262,10 @@ public class RepeatedUseTest {
     /** {@code TestServices} declares this method, but not what its expression names. */
     private boolean evaluateExpression() {
       return compiledExpression.getValue(Boolean.class);
+    }
+
+    void limitRows() {
+      template.setMaxRows(1);
     }
 
     private int selectField(String kind) {
@@ -240,6 +295,7 @@ public class RepeatedUseTest {
     "binding, shared_state",
     "supplier, unlisted_call",
     "client, external_call",
+    "client-before-retry, external_call",
     "bits-with-expiry, shared_state",
     "clock-and-bits-with-expiry, shared_state",
     "call-with-expiry, unlisted_call"
@@ -294,5 +350,42 @@ public class RepeatedUseTest {
   void missesWithUnlistedConverter() throws IOException {
     assertThat(readUncached("unlisted_call", back, "/repeated/note")).contains("<text>1</text>");
     assertThat(explainLatestCall("getNote")).contains("Jaxb2RootElementHttpMessageConverter.*");
+  }
+
+  @Test
+  void hitsWhenInterceptorRepeatsTrackedCall() {
+    assertThat(waitForHit(back, "/repeated/checked/retry")).isEqualTo("1");
+  }
+
+  @Test
+  void keepsResultWithPlaceholderInDefaultValueFromCallers() {
+    String target = "/relay?path=/repeated/page-size";
+    waitForHit(front, "/relay?path=/repeated/shared/region");
+    assertThat(waitForHit(back, "/repeated/page-size")).isEqualTo("20");
+    listStatuses(front, target);
+
+    System.setProperty("repeated.page-size", "50");
+
+    assertThat(getBody(front, target)).isEqualTo("50");
+  }
+
+  @Test
+  void tracksSettersThatBeanInherits() {
+    assertThat(waitForHit(back, "/repeated/checked/template")).isEqualTo("2");
+
+    back.getBean(RepeatedController.class).limitRows();
+
+    assertThat(getBody(back, "/repeated/checked/template")).isEqualTo("1");
+  }
+
+  @Test
+  void auditAcceptsInputThatExpiryPermits() throws Exception {
+    waitForHit(back, "/repeated/code");
+    try (var _ = TestServices.enableAudit()) {
+      waitForStatus("detail=audit", back, "/repeated/code");
+    }
+
+    assertThat(listStatuses(back, "/repeated/code"))
+        .doesNotContain("pulse; fwd=miss; detail=audit_failed");
   }
 }

@@ -19,7 +19,7 @@ public final class CachedResponse extends CallRecord implements Outcome {
   static final VarHandle STAMPS = MethodHandles.arrayElementVarHandle(int[].class);
 
   private static final FillCause[] FILL_CAUSES = FillCause.values();
-  private static final long MAX_WALL_CLOCK_SKEW_MS = 60_000;
+  private static final long MAX_WALL_CLOCK_SKEW_MS = 600_000;
 
   final @Nullable Expiry expiry;
   final byte height;

@@ -15,6 +15,7 @@ import dev.pulsecache.protocol.manager.ReadSet;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.WireLimits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -339,9 +340,17 @@ public final class CallScope {
     return caller.clockMonitor.readEpochMs();
   }
 
-  public synchronized void expireAt(long epochMs) {
+  public void expireAt(long epochMs) {
+    addExpiry(Expiry.at(epochMs, caller.clock));
+  }
+
+  public void limitLifetime(Duration lifetime) {
+    addExpiry(Expiry.after(lifetime, caller.clock));
+  }
+
+  private synchronized void addExpiry(Expiry expiry) {
     checkOpen();
-    getReadSet().expireAt(Expiry.at(epochMs, caller.clock));
+    getReadSet().expireAt(expiry);
     if (policy.mode() instanceof ExecutionMode.EarlyCutoff) {
       getReadSet().markUnsaved(UnsavedReason.ERROR); // A surviving result cannot gain an expiry.
     }

@@ -203,6 +203,11 @@ public final class HandlerContext implements IntegrationContext {
   }
 
   @Override
+  public void limitLifetime(Duration lifetime) {
+    scope.limitLifetime(lifetime);
+  }
+
+  @Override
   public ContextClock getClock() {
     return new HandlerClock(this);
   }

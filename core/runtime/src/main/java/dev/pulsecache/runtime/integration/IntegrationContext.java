@@ -5,6 +5,7 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.protocol.UnsavedReason;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A handler's context as an integration sees it. That of a read refuses writes. Thread-safe. */
@@ -49,6 +50,12 @@ public interface IntegrationContext extends WriteContext {
 
   /** Unparks the handler's thread without a hand-off. Event loop only. */
   void resumeHandler();
+
+  /**
+   * Expires the result after {@code lifetime}, as a precaution. Unlike {@link #expireAt}, it does
+   * not keep the audit from comparing the result.
+   */
+  void limitLifetime(Duration lifetime);
 
   /** Prevents the save of the result. Its callers and {@code Cache-Status} get {@code reason}. */
   void markUnsaved(UnsavedReason reason);

@@ -2,6 +2,7 @@ package dev.pulsecache.spring.client;
 
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.spring.tracking.ScopedTask;
+import dev.pulsecache.spring.tracking.TrackingScope;
 import dev.pulsecache.spring.web.SpringHeaders;
 import io.netty.handler.codec.http.cookie.ClientCookieDecoder;
 import io.netty.handler.codec.http.cookie.DefaultCookie;
@@ -81,6 +82,7 @@ public record WebClientRouter(
       calls.reportPlainCall(uri, externalConnector);
       return externalConnector.connect(method, uri, requestCallback);
     }
+    TrackingScope.attributeOperation().recordLinkRequest(); // The call runs on another thread.
     return Mono.defer(
         () -> {
           var request = new Request(method, uri);

@@ -205,6 +205,13 @@ public enum Hook {
       "org/springframework/web/reactive/function/client/ExchangeFunctions$DefaultExchangeFunction exchange",
       "feign/SynchronousMethodHandler executeAndDecode"),
 
+  /** Precedes each return of those methods. */
+  CLIENT_RESPONSE,
+
+  /** Resolves the placeholders of the argument, such as a request parameter's default value. */
+  VALUE_RESOLUTION(
+      "org/springframework/beans/factory/support/AbstractBeanFactory resolveEmbeddedValue"),
+
   /** A library reads the field of the argument, such as for a serializer or a statement. */
   FIELD_READ(
       "java/lang/reflect/Field get getBoolean getByte getChar getShort getInt getLong getFloat getDouble"),

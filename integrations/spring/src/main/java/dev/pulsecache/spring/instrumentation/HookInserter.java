@@ -52,6 +52,9 @@ public record HookInserter(ClassDesc listeners, Hook hook, MethodModel method)
     if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
       callListener(code.aconst_null(), Hook.TIMED_WAIT_END);
       code.with(element);
+    } else if (hook == Hook.CLIENT_REQUEST && element instanceof ReturnInstruction) {
+      callListener(code.aconst_null(), Hook.CLIENT_RESPONSE);
+      code.with(element);
     } else if (reportsReturn() && element instanceof ReturnInstruction) {
       if (hook == Hook.FIELD_WRITE) {
         loadArgument(code);

@@ -130,7 +130,7 @@ final class CachedMethod {
   @Nullable Object invokeTarget(MethodInvocation invocation, TrackingScope scope) throws Throwable {
     if (scope.findContext() != null) {
       // It bounds the effect of a change inside a framework that no hook reports.
-      scope.limitLifetime(Instant.now().plus(node.serviceNode.getConfig().trustedResultLifetime()));
+      scope.limitLifetime(node.serviceNode.getConfig().trustedResultLifetime());
       scope.getChecker().checkEntryPoint(requireNonNull(invocation.getThis()));
     }
     return invocation.proceed();

@@ -6,16 +6,20 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.FieldRefEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.springframework.context.event.EventListener;
 import org.springframework.core.annotation.MergedAnnotations;
@@ -28,9 +32,10 @@ import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.service.annotation.HttpExchange;
 
 /**
- * A proxy cannot pass a private, final or static method on to its target, so such a method reads
- * the proxy's own fields. The proxy gets the values of the final ones. A bean on which Spring would
- * call such a method is rejected if that may use any other field.
+ * A proxy cannot pass a private, final or static method, or a package-private one of another
+ * package, on to its target, so such a method reads the proxy's own fields. The proxy gets the
+ * values of the final ones. A bean on which Spring would call such a method is rejected if that may
+ * use any other field.
  */
 final class ProxyFields {
   /** Spring calls a method with one of these on the bean that the context holds. */
@@ -71,18 +76,16 @@ final class ProxyFields {
     if (fieldNames.isEmpty()) {
       return;
     }
-    List<Method> methods =
-        Stream.of(ReflectionUtils.getAllDeclaredMethods(type))
-            .filter(ProxyFields::runsOnProxy)
-            .toList();
+    List<Method> methods = List.of(ReflectionUtils.getAllDeclaredMethods(type));
     for (Method method : methods) {
-      if ((isCallback(method) && mayUseReceiver(method, fieldNames))
-          || (method.getName().endsWith(DEFAULTS_SUFFIX)
-              && mayUseField(method, fieldNames, methods))) {
+      if (runsOnProxy(method, type)
+          && (isCallback(method) || computesDefaults(method, methods))
+          && mayUseField(method, type, fieldNames, new HashSet<>())) {
+
         throw new IllegalStateException(
             ("@PulseCacheable needs a proxy of its bean, on which the method %s would read empty fields %s."
-                    + " Make those fields final, or use them only in methods that are not private or"
-                    + " final, and in no default argument.")
+                    + " Make those fields final, or use them only in methods that the proxy can"
+                    + " override, and in no default argument.")
                 .formatted(ClassUtils.getQualifiedMethodName(method), fieldNames));
       }
     }
@@ -95,9 +98,24 @@ final class ProxyFields {
     return fields;
   }
 
-  private static boolean runsOnProxy(Method method) {
+  private static boolean runsOnProxy(Method method, Class<?> type) {
+    int modifiers = method.getModifiers();
+    boolean isOverridable =
+        Modifier.isPublic(modifiers)
+            || Modifier.isProtected(modifiers)
+            || method.getDeclaringClass().getPackageName().equals(type.getPackageName());
     return method.getDeclaringClass() != Object.class
-        && (method.getModifiers() & (Modifier.PRIVATE | Modifier.FINAL | Modifier.STATIC)) != 0;
+        && (!isOverridable
+            || (modifiers & (Modifier.PRIVATE | Modifier.FINAL | Modifier.STATIC)) != 0);
+  }
+
+  /** Only the target itself calls a private function. */
+  private static boolean computesDefaults(Method method, List<Method> methods) {
+    return methods.stream()
+        .anyMatch(
+            function ->
+                method.getName().equals(function.getName() + DEFAULTS_SUFFIX)
+                    && (!Modifier.isPrivate(function.getModifiers()) || isCallback(function)));
   }
 
   private static boolean isCallback(Method method) {
@@ -108,40 +126,59 @@ final class ProxyFields {
   }
 
   /**
-   * Returns whether {@code method} names one of the fields, or calls one of {@code proxyMethods}.
+   * Returns whether {@code method} names one of the fields, itself or through further code that
+   * runs on the proxy of {@code type}.
    */
   private static boolean mayUseField(
-      Method method, List<String> fieldNames, List<Method> proxyMethods) {
-    Class<?> type = method.getDeclaringClass();
-    String ownName = type.getName().replace('.', '/');
+      Method method, Class<?> type, List<String> fieldNames, Set<Method> visited) {
+    if (!visited.add(method)) {
+      return false;
+    }
     for (CodeElement element : readCode(method)) {
-      if ((element instanceof FieldInstruction access
-              && access.owner().name().equalsString(ownName)
-              && fieldNames.contains(access.name().stringValue()))
-          || (element instanceof InvokeInstruction call
-              && call.owner().name().equalsString(ownName)
-              && proxyMethods.stream().map(Method::getName).anyMatch(call.name()::equalsString))) {
-        return true;
+      for (MemberRefEntry member : listMembers(element)) {
+        String owner = member.owner().asInternalName().replace('/', '.');
+        boolean isOwn = isSupertype(owner, type);
+        if (member instanceof FieldRefEntry) {
+          if (isOwn && fieldNames.contains(member.name().stringValue())) {
+            return true;
+          }
+        } else if (isOwn) {
+          for (Method callee : ReflectionUtils.getAllDeclaredMethods(type)) {
+            if (member.name().equalsString(callee.getName())
+                && runsOnProxy(callee, type)
+                && mayUseField(callee, type, fieldNames, visited)) {
+              return true;
+            }
+          }
+        } else if (member.name().equalsString("<init>")
+            && member
+                .type()
+                .stringValue()
+                .startsWith("(" + method.getDeclaringClass().descriptorString())) {
+          return true; // An inner class reads the fields of its outer instance directly.
+        }
       }
     }
     return false;
   }
 
-  /** Returns whether {@code method} uses {@code this} other than to read a final field. */
-  private static boolean mayUseReceiver(Method method, List<String> fieldNames) {
-    boolean hasReceiver = false;
-    for (CodeElement element : readCode(method)) {
-      if (element instanceof Instruction) {
-        if (hasReceiver
-            && !(element instanceof FieldInstruction access
-                && access.opcode() == Opcode.GETFIELD
-                && !fieldNames.contains(access.name().stringValue()))) {
-          return true;
-        }
-        hasReceiver = element instanceof LoadInstruction load && load.slot() == 0;
-      }
-    }
-    return false;
+  private static boolean isSupertype(String className, Class<?> type) {
+    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        .anyMatch(supertype -> supertype.getName().equals(className));
+  }
+
+  /** Includes the body of a lambda that {@code element} creates. */
+  private static List<MemberRefEntry> listMembers(CodeElement element) {
+    return switch (element) {
+      case FieldInstruction access -> List.of(access.field());
+      case InvokeInstruction call -> List.of(call.method());
+      case InvokeDynamicInstruction call ->
+          call.invokedynamic().bootstrap().arguments().stream()
+              .filter(MethodHandleEntry.class::isInstance)
+              .map(argument -> ((MethodHandleEntry) argument).reference())
+              .toList();
+      default -> List.of();
+    };
   }
 
   /** Includes the code of the overloads. */

@@ -65,7 +65,8 @@ final class FrameworkCode {
     return IS_LISTED_CONVERTER.get(type) ? null : findLibraryClass(type);
   }
 
-  private static Class<?> findLibraryClass(Class<?> type) {
+  /** Returns {@code type} or its nearest superclass that is not the application's. */
+  static Class<?> findLibraryClass(Class<?> type) {
     return ApplicationCode.contains(type) ? findLibraryClass(type.getSuperclass()) : type;
   }
 }

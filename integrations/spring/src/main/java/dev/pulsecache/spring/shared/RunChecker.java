@@ -191,6 +191,10 @@ public final class RunChecker implements RunListener {
     } else if (SharedFields.isOwner(object) && isPlainClass(object.getClass())) {
       if (trackedObjects.add(object)) {
         run.checkCodecFields(object);
+        if (FrameworkCode.findLibraryClass(ClassUtils.getUserClass(object))
+            != Object.class) { // It inherits setters.
+          addFieldRead(SharedFields.getClientSettings(object));
+        }
       }
       return true;
     }
@@ -214,9 +218,7 @@ public final class RunChecker implements RunListener {
     if (base.isRecord() || base.isHidden() || !ApplicationCode.contains(base)) {
       return false;
     }
-    while (ApplicationCode.contains(base)) {
-      base = base.getSuperclass();
-    }
+    base = FrameworkCode.findLibraryClass(base);
     return base == Object.class
         || SpringObjects.isBaseClass(base)
         || policy.trustsMember(base.getName() + ".*");

@@ -297,7 +297,15 @@ final class HookListeners {
       case BODY_CONVERSION ->
           scope.getChecker().checkConverter(requireNonNull(receiver).getClass());
       case EXPRESSION_EVALUATION -> scope.getChecker().checkExpression(requireNonNull(receiver));
-      case CLIENT_REQUEST -> scope.recordClientRequest();
+      case CLIENT_REQUEST -> scope.recordClientRequest(requireNonNull(ThreadState.find()));
+      case CLIENT_RESPONSE -> requireNonNull(ThreadState.find()).clientRequests.poll();
+      case VALUE_RESOLUTION -> {
+        if (!scope.isInMethod
+            && argument instanceof String text
+            && (text.contains("${") || text.contains("#{"))) {
+          scope.recordUnlistedInput(MissCause.createPlaceholder(text));
+        }
+      }
       case BEAN_LOOKUP -> scope.getChecker().checkPart(argument, "the bean factory");
       case BEAN_CREATION -> scope.recordVolatileInput(MissCause.createBeanCreation(argument));
       case DECLARED_CODE ->

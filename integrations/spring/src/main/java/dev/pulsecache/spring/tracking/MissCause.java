@@ -120,6 +120,12 @@ public record MissCause(String tag, String description, UnsavedReason reason) {
     return new MissCause(tag, "its status or headers prohibit it (" + tag + ")", reason);
   }
 
+  static MissCause createPlaceholder(String text) {
+    return create(
+        "shared_state",
+        "An argument's annotation resolves %s, which is in no key of a caller.".formatted(text));
+  }
+
   static MissCause createBeanCreation(@Nullable Object beanName) {
     return create(
         "bean_creation",

@@ -7,8 +7,10 @@ import dev.pulsecache.spring.method.MethodRun;
 import dev.pulsecache.spring.web.ForwardedRequest;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +51,12 @@ public final class ThreadState {
 
   /** What the request's earlier runs have left on this thread. */
   final List<SideEffects.Observation> observations = new ArrayList<>();
+
+  /**
+   * For each request that a client is executing in a run, innermost first, whether a link has
+   * carried it. One that has thrown an exception stays.
+   */
+  final Deque<Boolean> clientRequests = new ArrayDeque<>(0);
 
   /** Set during an operation whose I/O, waits and exceptions its caller accounts for. */
   boolean isIoTracked;

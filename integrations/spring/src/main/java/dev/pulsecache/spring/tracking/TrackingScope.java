@@ -6,10 +6,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.determinism.CheckedRun;
 import dev.pulsecache.determinism.CodePolicy;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.spring.shared.FieldReads;
 import dev.pulsecache.spring.shared.RunChecker;
 import dev.pulsecache.spring.shared.SharedField;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -88,6 +90,7 @@ public final class TrackingScope {
   private final VolatileReads volatileReads = new VolatileReads(this);
   private volatile boolean usesOtherThread;
   private volatile boolean hasAwaitedResult;
+  private volatile boolean hasVolatileInput;
   private volatile boolean isClosed;
 
   @GuardedBy("this")
@@ -196,13 +199,22 @@ public final class TrackingScope {
   }
 
   /** Prevents the save unless {@link #recordLinkRequest} follows, whether or not I/O does. */
-  synchronized void recordClientRequest() {
+  synchronized void recordClientRequest(ThreadState thread) {
     unroutedRequestCount++;
+    thread.clientRequests.push(false);
   }
 
-  /** Records that a link carries the request of an HTTP client. A retry may repeat this call. */
+  /**
+   * Records that a link carries the request that an HTTP client is executing on this thread. A
+   * retry may repeat this call, which then accounts for no other request.
+   */
   public synchronized void recordLinkRequest() {
-    unroutedRequestCount = Math.max(0, unroutedRequestCount - 1);
+    ThreadState thread = ThreadState.find();
+    if (thread != null && Boolean.FALSE.equals(thread.clientRequests.peek())) {
+      thread.clientRequests.pop();
+      thread.clientRequests.push(true);
+      unroutedRequestCount--;
+    }
   }
 
   private synchronized boolean hasUnroutedRequest() {
@@ -272,6 +284,7 @@ public final class TrackingScope {
 
   /** Prevents the save unless the application sets an expiry, which accounts for that input. */
   public void recordVolatileInput(MissCause inputCause) {
+    hasVolatileInput = true;
     getVolatileReads().addCause(inputCause);
   }
 
@@ -299,6 +312,13 @@ public final class TrackingScope {
   public synchronized void limitLifetime(Instant instant) {
     if (context != null) {
       context.expireAt(instant);
+    }
+  }
+
+  /** Applies a precautionary lifetime, during which the audit still compares the result. */
+  public synchronized void limitLifetime(Duration lifetime) {
+    if (context != null) {
+      context.limitLifetime(lifetime);
     }
   }
 
@@ -348,6 +368,10 @@ public final class TrackingScope {
       if (inputCause != null) {
         markUncacheable(inputCause);
       }
+    }
+    IntegrationContext openContext = findContext();
+    if (hasVolatileInput && openContext != null && !openContext.usesCache()) {
+      openContext.markUnsaved(UnsavedReason.ERROR); // An audit must not compare such an output.
     }
     if (usesUnknownExecutor && !isClosed) {
       closedSharingScopeCount.incrementAndGet();
