@@ -22,11 +22,6 @@ metadata:
 spec:
   {{- if not $isAutoscaled }}
   replicas: {{ $service.replicas }}
-  {{- else }}
-  {{- /* The API server would reset a removed count to 1. */}}
-  {{- with lookup "apps/v1" "Deployment" $.Release.Namespace $service.objectName }}
-  replicas: {{ .spec.replicas }}
-  {{- end }}
   {{- end }}
   minReadySeconds: {{ $service.minReadySeconds }}
   strategy:

@@ -1,5 +1,6 @@
 package dev.pulsecache.grpc;
 
+import dev.pulsecache.bridge.GrpcMessages;
 import dev.pulsecache.runtime.PlainRequests;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -15,8 +16,8 @@ record CountingInterceptor(PlainRequests requests) implements ServerInterceptor 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (call.getMethodDescriptor().getFullMethodName().startsWith("grpc.health.")) {
-      return next.startCall(call, headers); // Probes continue during a drain.
+    if (GrpcMessages.isHealthCheck(call.getMethodDescriptor().getFullMethodName())) {
+      return next.startCall(call, headers);
     }
     requests.startRequest();
     ServerCall.Listener<Q> listener;

@@ -6,6 +6,8 @@ import dev.pulsecache.http.DrainRoutes;
 import dev.pulsecache.runtime.Cordon;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthGrpc;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +23,8 @@ class SidecarDrainTest {
           CatalogGrpc.newBlockingV2Stub(cluster.connect(cluster.sidecarAddress)).echoProducts();
       stream.write(Product.getDefaultInstance());
       assertThat(stream.read()).isNotNull();
+      HealthGrpc.newBlockingStub(cluster.connect(cluster.sidecarAddress))
+          .check(HealthCheckRequest.getDefaultInstance());
       assertThat(DrainRoutes.countRequests(node)).isOne();
 
       node.getCordon().evictCallers();

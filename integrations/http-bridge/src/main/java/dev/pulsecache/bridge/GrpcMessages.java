@@ -220,4 +220,9 @@ public final class GrpcMessages {
       default -> null;
     };
   }
+
+  /** Returns whether {@code fullMethodName} is that of a probe, which continues during a drain. */
+  public static boolean isHealthCheck(String fullMethodName) {
+    return fullMethodName.startsWith("grpc.health.");
+  }
 }

@@ -173,11 +173,11 @@ final class GrpcInboundProxy {
 
     @Override
     public void bypassCache() {
-      if (!call.isClosed()) {
+      if (!call.isClosed() && !GrpcMessages.isHealthCheck(call.getFullMethodName())) {
         node.getPlainRequests().startRequest();
         call.setCloseListener(node.getPlainRequests()::finishRequest);
-        GrpcCalls.forwardCall(call, application.connection);
       }
+      GrpcCalls.forwardCall(call, application.connection);
     }
   }
 }

@@ -193,6 +193,9 @@ final class ZoneCommand {
                 DrainRoutes.fetchReport(client, process.adminAddress())
                     .thenApply(report -> report.stage() == Stage.EMPTY),
             isStore ? "still leads its shard" : "still has callers or running requests");
+        if (!isStore) { // The clients of an application's own server are all that can remain.
+          waitUntilIdle(client, group.stream().filter(process -> !isGateway(process)).toList());
+        }
       }
     }
 
