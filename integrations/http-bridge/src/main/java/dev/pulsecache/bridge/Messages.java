@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between HTTP exchanges and the messages that travel on links. */
 public final class Messages {
+  /**
+   * The dummy address of RFC 7600, which is in no internal range. Several frameworks skip the value
+   * "unknown", and then use the connection's loopback address.
+   */
+  public static final String UNKNOWN_ADDRESS = "192.0.0.8";
+
   public static final String CONTEXT_HEADER = "Pulse-Context";
 
   /** Names the version of the application that permits the save of a response. */
@@ -117,9 +123,19 @@ public final class Messages {
     for (String name : ignoredNames) {
       headers.remove(name);
       if (name.equalsIgnoreCase("X-Forwarded-For")) {
-        headers.remove("Forwarded");
+        headers.set(
+            "Forwarded",
+            headers.getAll("Forwarded").stream().map(Messages::hideAddresses).toList());
       }
     }
+  }
+
+  /**
+   * Replaces the clients' addresses in a value of {@code Forwarded}, and keeps its host and
+   * protocol.
+   */
+  public static String hideAddresses(String forwarded) {
+    return forwarded.replaceAll("(?i)for=[^;,]*", "for=" + UNKNOWN_ADDRESS);
   }
 
   /** Returns whether {@code method} goes to a service's read endpoint. */

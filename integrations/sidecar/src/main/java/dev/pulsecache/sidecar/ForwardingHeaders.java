@@ -1,5 +1,8 @@
 package dev.pulsecache.sidecar;
 
+import static dev.pulsecache.bridge.Messages.UNKNOWN_ADDRESS;
+
+import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.config.AddressRange;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -23,12 +26,6 @@ final class ForwardingHeaders {
   private static final Logger logger = LoggerFactory.getLogger(ForwardingHeaders.class);
   private static final String FORWARDED = "forwarded";
   private static final String FORWARDED_FOR = "x-forwarded-for";
-
-  /**
-   * The dummy address of RFC 7600, which is in no internal range. Several frameworks skip the value
-   * "unknown", and then use the connection's loopback address.
-   */
-  private static final String UNKNOWN_ADDRESS = "192.0.0.8";
 
   /** What frameworks accept from a proxy, beside the names that start with x-forwarded. */
   private static final Set<String> FORWARDING_NAMES =
@@ -95,8 +92,7 @@ final class ForwardingHeaders {
     if (isCacheable && ignoresAddress) {
       addresses = List.of(UNKNOWN_ADDRESS);
       earlierAddresses.clear();
-      earlierElements.replaceAll(
-          value -> value.replaceAll("(?i)for=[^;,]*", "for=" + UNKNOWN_ADDRESS));
+      earlierElements.replaceAll(Messages::hideAddresses);
     } else if (earlierAddresses.isEmpty() && !earlierElements.isEmpty()) {
       earlierAddresses.add(UNKNOWN_ADDRESS); // The proxy names its client only in Forwarded.
     }

@@ -90,10 +90,10 @@ class ForwardingHeadersTest extends SidecarTestBase {
             "X-Forwarded-For",
             "10.0.0.1",
             "Forwarded",
-            "for=10.0.0.1");
+            "for=10.0.0.1;host=tenant.example");
 
     assertThat(response.statusCode()).isEqualTo(200);
-    assertThat(response.body()).isBlank();
+    assertThat(response.body()).contains("host=tenant.example").doesNotContain("10.0.0.1");
   }
 
   /** Brave reads baggage only beside a trace. */

@@ -60,6 +60,7 @@ import org.springframework.context.ApplicationContext;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
 import org.springframework.core.PriorityOrdered;
 import org.springframework.core.annotation.Order;
@@ -149,6 +150,7 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
+  @Lazy(false)
   CordonReadiness pulseCordonReadiness(
       EmbeddedNode node, ApplicationAvailability availability, ApplicationContext context) {
     return new CordonReadiness(node, availability, context);

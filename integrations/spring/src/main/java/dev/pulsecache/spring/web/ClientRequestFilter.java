@@ -12,6 +12,7 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Counts the requests of clients, so that the drain of a zone waits until they have stopped.
@@ -33,7 +34,7 @@ public record ClientRequestFilter(
       chain.doFilter(request, response);
     } finally {
       if (request.isAsyncStarted()) {
-        request.getAsyncContext().addListener(new CompletionListener(requests));
+        request.getAsyncContext().addListener(new CompletionListener(requests::finishRequest));
       } else {
         requests.finishRequest();
       }
@@ -48,10 +49,20 @@ public record ClientRequestFilter(
             .noneMatch(probe -> path.equals(probe) || path.startsWith(probe + "/"));
   }
 
-  private record CompletionListener(PlainRequests requests) implements AsyncListener {
+  /** Tomcat reports the completion twice after a timeout or a disconnect. */
+  static final class CompletionListener implements AsyncListener {
+    private final AtomicBoolean isComplete = new AtomicBoolean();
+    private final Runnable action;
+
+    CompletionListener(Runnable action) {
+      this.action = action;
+    }
+
     @Override
     public void onComplete(AsyncEvent event) {
-      requests.finishRequest();
+      if (!isComplete.getAndSet(true)) {
+        action.run();
+      }
     }
 
     /** A further asynchronous cycle drops the listeners. */
