@@ -22,3 +22,4 @@ is a rollback that plain JDBC would not make. Such a transaction is now committe
 
 **Cost.** Two round trips, once for each connection of such a pool, or after each `connectionTestQuery`. A pool that leaves a borrower's writes open gets an error instead of a silent rollback.
 A data source that begins a transaction for each borrower loses a connection at each failed `runTransaction` or barrier.
+- **Third round:** A model tester of those repairs found that a failed `COMMIT` left an idle connection without its setup, that a query which caught an error got 500, and that a transaction which began with a savepoint counted as the pool's. `PoolSetupTest` has each.

@@ -122,6 +122,7 @@ final class TrackedConnection extends JdbcProxy {
           return null;
         }
       }
+      case "setSavepoint" -> mayHavePoolSetup = mayHavePoolSetup && !isIdle();
       case "setSchema" -> recordSettingChange();
       default -> {}
     }
@@ -225,8 +226,7 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   private void abortTransaction() throws SQLException {
-    if (mayHavePoolSetup
-        && PostgresDriver.getTransactionState(connection) == TransactionState.OPEN) {
+    if (mayHavePoolSetup && !isIdle()) {
       isDiscarded = true;
       PoolSetup.discardConnection(connection);
     } else {

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,24 +105,7 @@ final class PoolSetupTest extends TrackerTestBase {
   })
   void failureKeepsSetupOfPoolBeneathAnotherDataSource(boolean isQuery, String sql)
       throws SQLException {
-    var wrapper =
-        new PGSimpleDataSource() {
-          @Override
-          public Connection getConnection() throws SQLException {
-            return pool.getConnection();
-          }
-
-          // A commit during the database's first advance needs a connection outside this pool.
-          @Override
-          public boolean isWrapperFor(Class<?> type) throws SQLException {
-            return pool.isWrapperFor(type);
-          }
-
-          @Override
-          public <T> T unwrap(Class<T> type) throws SQLException {
-            return pool.unwrap(type);
-          }
-        };
+    DataSource wrapper = wrapPool();
     pool.getConnection().close(); // Starts the pool.
     assertThat(
             Connections.<Integer>useSecondConnection(
@@ -143,6 +127,72 @@ final class PoolSetupTest extends TrackerTestBase {
 
       assertUsesTenant(wrapperTracker);
     }
+  }
+
+  @Test
+  void failedCommitKeepsSetupOfPoolBeneathAnotherDataSource() throws SQLException {
+    try (var wrapperTracker = PostgresTracker.createForTrustedPool(wrapPool(), POOL_SETTINGS)) {
+      commitSql(
+          "CREATE TABLE tenant.twice (id int UNIQUE DEFERRABLE INITIALLY DEFERRED); GRANT ALL ON tenant.twice TO tenant");
+      assertThatThrownBy(
+              () ->
+                  wrapperTracker.runTransaction(
+                      cluster.getInstance(WRITER),
+                      session -> executeSql(session, "INSERT INTO twice VALUES (1), (1)")))
+          .hasMessageContaining("duplicate key");
+      assertUsesTenant(wrapperTracker);
+    }
+  }
+
+  @Test
+  void queryThatCatchesAnErrorKeepsItsResultAndTheSetup() throws SQLException {
+    DataSource wrapper = wrapPool();
+    String result =
+        Connections.useConnection(
+            wrapper,
+            /* isAutoCommit= */ true,
+            session -> catchThrowable(() -> executeSql(session, "SELECT 1 / 0")).getMessage());
+
+    assertThat(result).contains("division by zero");
+    assertThat(
+            Connections.<String>useConnection(
+                wrapper, /* isAutoCommit= */ true, session -> executeSql(session, STATE_SQL)))
+        .isEqualTo(EXPECTED_STATE);
+  }
+
+  @Test
+  void failedBarrierKeepsAConnectionWhoseTransactionBeganWithASavepoint() throws SQLException {
+    var closedTracker = new PostgresTracker(pool);
+    closedTracker.close();
+    Connection pooled = pool.getConnection();
+    pooled.commit();
+    try (Connection session =
+        closedTracker.wrapConnection(pooled, cluster.getInstance(WRITER), () -> null)) {
+      session.setSavepoint();
+      executeSql(session, "INSERT INTO prices VALUES (1)");
+      assertThatThrownBy(session::commit).isInstanceOf(SQLTransactionRollbackException.class);
+      assertThat(executeSql(session, STATE_SQL)).isEqualTo(EXPECTED_STATE);
+    }
+  }
+
+  private DataSource wrapPool() {
+    return new PGSimpleDataSource() {
+      @Override
+      public Connection getConnection() throws SQLException {
+        return pool.getConnection();
+      }
+
+      // A commit during the database's first advance needs a connection outside this pool.
+      @Override
+      public boolean isWrapperFor(Class<?> type) throws SQLException {
+        return pool.isWrapperFor(type);
+      }
+
+      @Override
+      public <T> T unwrap(Class<T> type) throws SQLException {
+        return pool.unwrap(type);
+      }
+    };
   }
 
   private void assertUsesTenant(PostgresTracker postgres) throws SQLException {

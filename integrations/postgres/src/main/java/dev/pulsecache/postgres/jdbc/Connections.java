@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -74,35 +76,56 @@ public final class Connections {
   @CanIgnoreReturnValue
   public static <T> T useConnection(
       DataSource dataSource, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
+    List<T> fallbacks = new ArrayList<>();
     try (Connection connection = dataSource.getConnection()) {
       if (PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
           && !DataSources.isUniform(dataSource)) {
-        return joinTransaction(connection, isAutoCommit, function);
+        // A data source may begin a transaction for each borrower, to select a tenant by SET LOCAL.
+        PoolSetup.checkUnchanged(connection);
+        return useInMode(
+            connection,
+            /* isAutoCommit= */ false,
+            _ -> joinTransaction(connection, isAutoCommit, function, fallbacks::add));
       }
       PoolSetup.commitSetup(connection);
       return useInMode(connection, isAutoCommit, function);
+    } catch (SQLException e) {
+      if (fallbacks.isEmpty()) {
+        throw e;
+      }
+      return fallbacks.getFirst();
     }
   }
 
-  /** A data source may begin a transaction for each borrower, to select a tenant by SET LOCAL. */
+  /**
+   * A rollback could undo the setup of a pool beneath the data source, so the transaction commits
+   * or the connection is discarded.
+   *
+   * @param fallbackListener gets the result of a query that has caught an error, which stays valid
+   */
   private static <T> T joinTransaction(
-      Connection connection, boolean isAutoCommit, SqlFunction<T> function) throws SQLException {
-    PoolSetup.checkUnchanged(connection);
-    return useInMode(
-        connection,
-        /* isAutoCommit= */ false,
-        _ -> {
-          try (SqlCloseable _ = () -> endJoinedTransaction(connection, isAutoCommit)) {
-            return function.apply(connection);
-          }
-        });
+      Connection connection,
+      boolean isAutoCommit,
+      SqlFunction<T> function,
+      Consumer<T> fallbackListener)
+      throws SQLException {
+    var hasReturned = new AtomicBoolean();
+    try (SqlCloseable _ = () -> endJoinedTransaction(connection, isAutoCommit, hasReturned.get())) {
+      T result = function.apply(connection);
+      hasReturned.set(true);
+      if (isAutoCommit
+          && PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
+        fallbackListener.accept(result);
+      }
+      return result;
+    }
   }
 
-  /** A rollback could undo the setup of a pool beneath the data source. */
-  private static void endJoinedTransaction(Connection connection, boolean isAutoCommit)
-      throws SQLException {
+  /** A connection is also idle after a commit that has failed. */
+  private static void endJoinedTransaction(
+      Connection connection, boolean isAutoCommit, boolean hasReturned) throws SQLException {
     TransactionState state = PostgresDriver.getTransactionState(connection);
-    if (state == TransactionState.IDLE
+    if ((hasReturned && state == TransactionState.IDLE)
         || (isAutoCommit
             && state == TransactionState.OPEN
             && PoolSetup.tryCommitSetup(connection))) {
