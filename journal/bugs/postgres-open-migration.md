@@ -11,3 +11,4 @@ A model tester found it. A transaction renamed an enum value, the first table wa
 **Tests.** `SchemaMigrationTest.trackingOfFirstTableWaitsForOpenDdl` and `overlappingMigrationsTrackTheFirstTables`.
 
 **Cost.** The first `track` can wait or fail. 
+- **Still open:** A model tester of the fix found that an open `CREATE TABLE` passes no barrier if the table that it hides is tracked only afterwards. Hits are stale until the poll (`UnnoticedChangeKnownIssuesTest.readIsFreshAfterOpenMigrationHidesNewlyTrackedTable`). The same holds for the previous release.
