@@ -49,3 +49,5 @@ A model tester broke three parts of the first version:
 Binary content; writers of different services; update functions; Spring and gRPC applications, which have no build; old and new workers behind one sidecar;
 a change that only a setting or a flag selects; a move of such a row to another key; and a put that drops a member from one array element
 while it removes another element.
+
+A sidecar first took a new start time for each repetition of a declaration. While the store was still starting, two versions that had started together then got times more than 10 s apart, in either order, and the old one erased a member. A sidecar now keeps the time of a version's first declaration. No JUnit test covers that race. Two builds that first run more than 10 s apart are still ordered by that time, even if the later one is the older code.

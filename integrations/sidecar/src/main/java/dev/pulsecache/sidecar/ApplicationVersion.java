@@ -79,6 +79,9 @@ final class ApplicationVersion implements AutoCloseable {
   /** The version that the store is known to have. Confined to the executor. */
   private @Nullable String storedVersion;
 
+  private @Nullable ApplicationBuild build;
+  private @Nullable String buildVersion;
+
   /** {@code declarationListener} runs at each declaration, before the results are dropped. */
   ApplicationVersion(
       ServiceNode node,
@@ -169,8 +172,12 @@ final class ApplicationVersion implements AutoCloseable {
   /** Registers the build first, because the event loop that starts a write must not wait. */
   private void setBuild(String version) {
     StoreClient client = StoreClient.fromNode(node);
-    ApplicationBuild build = client.createBuild(service, version);
-    build.awaitRegistration();
+    // A declaration that is repeated keeps its first time, which decides the order of builds.
+    if (build == null || !version.equals(buildVersion)) {
+      build = client.createBuild(service, version);
+      buildVersion = version;
+    }
+    build.tryRegistration();
     client.setBuild(build);
   }
 

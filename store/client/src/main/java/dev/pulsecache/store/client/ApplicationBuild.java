@@ -48,8 +48,14 @@ public final class ApplicationBuild {
     this.startMs = clock.getEpochMs();
   }
 
+  /** Waits for an attempt to register the build, unless it is registered. Not on an event loop. */
+  public void tryRegistration() {
+    var _ = startRegistration().exceptionally(_ -> 0L).join();
+    firstAttempt.join();
+  }
+
   /** Waits for the first attempt to register the build. */
-  public void awaitRegistration() {
+  void awaitRegistration() {
     firstAttempt.join();
   }
 
