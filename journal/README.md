@@ -20,6 +20,10 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [The Spring starter accepts a closed set](spring-closed-set.md)
 - [What the closed set removed and cost](closed-set-result.md)
 - [What permitted libraries can reach](library-reach.md)
+- [Checking each use of a library, and what an expiry permits](checks-each-use.md)
+- [Builds of untyped rows](row-builds.md)
+- [One history per shard](one-history-per-shard.md)
+- [Changes that PostgreSQL reports to no other session](postgres-unnoticed-changes.md)
 
 ## Protocol and cache
 

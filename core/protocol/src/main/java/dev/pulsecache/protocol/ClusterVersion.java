@@ -19,7 +19,7 @@ public enum ClusterVersion {
   /** Adds the announcement of versions, and the type stamps of rows. */
   V2(/* wireVersion= */ 4, /* replicationVersion= */ 5, /* diskFormat= */ 5),
 
-  /** The formats that follow commit 6b072c2a, which has {@link #V2}. */
+  /** Adds builds to stamps, two layout rows, store ids on links and process ids in Raft. */
   V3(/* wireVersion= */ 5, /* replicationVersion= */ 6, /* diskFormat= */ 6);
 
   /** The version of a process until it learns of a later one. */
