@@ -50,4 +50,4 @@ Binary content; writers of different services; update functions; Spring and gRPC
 a change that only a setting or a flag selects; a move of such a row to another key; and a put that drops a member from one array element
 while it removes another element.
 
-A sidecar first took a new start time for each repetition of a declaration. While the store was still starting, two versions that had started together then got times more than 10 s apart, in either order, and the old one erased a member. A sidecar now keeps the time of a version's first declaration. No JUnit test covers that race. Two builds that first run more than 10 s apart are still ordered by that time, even if the later one is the older code.
+Two versions of a sidecar's application that started together often got the same millisecond, which identifies a build, so the old one erased a member in 4 of 8 runs of the original script. A build now claims its time in a row of its own (`RowBuildTest.buildsThatStartInOneMillisecondDiffer`). A repeated declaration keeps the time of the first. Two builds that first run more than 10 s apart are still ordered by that time, even if the later one is the older code.

@@ -72,6 +72,21 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  void buildsThatStartInOneMillisecondDiffer() {
+    startStore();
+    StoreClient oldClient = cluster.evaluate(WRITER, StoreClient::fromContext);
+    StoreClient newClient = cluster.evaluate(READER, StoreClient::fromContext);
+    for (int round = 0; round < 20; round++) {
+      oldClient.setBuild(oldClient.createBuild("app" + round, "old"));
+      newClient.setBuild(newClient.createBuild("app" + round, "new"));
+      putProduct(WRITER, "earlier", CAKE);
+      putProduct(READER, "cake" + round, CAKE);
+
+      assertOldBuildIsRefused(PRODUCTS.getKey("cake" + round), PIE.getBytes(UTF_8));
+    }
+  }
+
+  @Test
   void earlierBuildRemovesNoMemberOfBytesObjectOrTree() {
     startStore();
     startDeployment();

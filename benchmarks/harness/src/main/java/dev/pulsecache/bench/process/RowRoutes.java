@@ -1,6 +1,7 @@
 package dev.pulsecache.bench.process;
 
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.bench.service.WorkloadApplication;
 import dev.pulsecache.bench.service.WorkloadSchema;
@@ -8,6 +9,7 @@ import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.ReservedTables;
 import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.workload.TableSpec;
 import java.time.Duration;
@@ -81,7 +83,8 @@ public final class RowRoutes {
             node.listRows(afterKey, ROWS_PER_PAGE).join(),
             page -> !page.isEmpty(),
             page -> node.listRows(page.getLast().key(), ROWS_PER_PAGE).join())
-        .flatMap(List::stream);
+        .flatMap(List::stream)
+        .filter(row -> !ReservedTables.isReserved(Key.decodeTableName(row.key())));
   }
 
   private static Event.FinalRow decodeRow(KeyValue row) {

@@ -81,10 +81,17 @@ public final class ApplicationBuild {
 
   private long registerBuild() {
     StoreWriter store = client.createDetachedStore(TIMEOUT_NS);
-    return store
-        .get(key)
-        .orElseGet(
-            () -> store.compareAndSet(key, null, startMs) ? startMs : store.get(key).orElseThrow());
+    return store.get(key).orElseGet(() -> registerStart(store));
+  }
+
+  /** The time also identifies a build, so two builds must not get the same one. */
+  private long registerStart(StoreWriter store) {
+    long uniqueMs = startMs;
+    while (!store.compareAndSet(
+        FIRST_STARTS_MS.getKey(service, "at " + uniqueMs), null, uniqueMs)) {
+      uniqueMs++;
+    }
+    return store.compareAndSet(key, null, uniqueMs) ? uniqueMs : store.get(key).orElseThrow();
   }
 
   /**
