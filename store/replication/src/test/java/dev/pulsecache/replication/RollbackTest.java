@@ -82,6 +82,35 @@ class RollbackTest extends GroupTestBase {
   }
 
   @Test
+  void silenceOfTheCurrentReplicasEndsNoConflict() throws Exception {
+    group.stopAll();
+    group.startAll();
+    group.writeValues("acknowledged");
+    group.waitForValues("first", "acknowledged");
+    List<String> oldIds = IDS.subList(0, 3);
+    oldIds.forEach(group::stopReplica);
+    for (String id : oldIds) {
+      group.rebootHost(id);
+      group.restoreDisk(id, oldDisks.get(id));
+      for (Path file : listRecordFiles(id)) {
+        Files.write(file, oldRecords.get(file));
+      }
+    }
+    group.startReplicas();
+    Thread.sleep(3000); // Each old disk sees the conflict, which only its log shows.
+    for (String id : oldIds) {
+      assertThat(group.getReplica(id).log.trustDisk().join()).isTrue();
+    }
+
+    IDS.subList(3, 5).forEach(group::stopReplica);
+
+    TestGroup.createWait()
+        .during(Duration.ofSeconds(15))
+        .failFast(() -> group.getReplicas().stream().anyMatch(replica -> replica.log.isReady()))
+        .until(() -> true);
+  }
+
+  @Test
   void lossIsAcceptedOnlyOnceEveryReplicaIsTold() throws IOException {
     writeAndStop();
     for (String id : IDS.subList(0, 3)) {

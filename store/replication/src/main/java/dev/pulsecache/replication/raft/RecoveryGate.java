@@ -85,6 +85,9 @@ final class RecoveryGate {
   private List<String> unregisteredIds = List.of();
   private List<String> conflicts = List.of();
 
+  /** The peers whose answers have shown a conflict. Their silence must not end it. */
+  private List<String> contestingIds = List.of();
+
   /** While it is incomplete, this replica may create the group. */
   private CompletableFuture<Boolean> creation = CompletableFuture.completedFuture(false);
 
@@ -475,7 +478,12 @@ final class RecoveryGate {
   }
 
   private void verifyLocalData(DiskEvidence evidence) throws IOException {
+    List<String> answeringIds = evidence.peers().stream().map(ReplicaStatus::getMemberId).toList();
+    if (!answeringIds.containsAll(contestingIds)) {
+      return;
+    }
     lastVerdict = evidence.decideVerdict();
+    contestingIds = lastVerdict == DiskEvidence.Verdict.CONFLICTING ? answeringIds : List.of();
     switch (lastVerdict) {
       case CURRENT -> {}
       case INCOMPLETE -> {
