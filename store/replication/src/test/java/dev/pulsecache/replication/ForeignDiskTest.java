@@ -53,15 +53,15 @@ class ForeignDiskTest extends GroupTestBase {
   @ValueSource(booleans = {false, true})
   void discardsACloneWhileItsPeersRun(boolean restartsPeers) throws IOException {
     group.startAll();
-    group.writeValues("acknowledged");
-    group.waitForValues("acknowledged");
     group.stopReplica("c");
     cloneGroup();
+    group.startAll(); // The clone ran on this host, so restarts now need every peer.
     for (String id : restartsPeers ? List.of("a", "b") : List.<String>of()) {
       group.stopReplica(id);
-      TestGroup.waitUntil(group.startReplica(id).log::isReady);
+      group.startAll();
     }
     group.writeValues("acknowledged");
+    group.stopReplica("c");
     mountOtherDisks(List.of("c"));
 
     group.startAll();

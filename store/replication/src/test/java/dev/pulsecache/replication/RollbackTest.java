@@ -82,6 +82,31 @@ class RollbackTest extends GroupTestBase {
   }
 
   @Test
+  void startOfACopyDeletesTheProofOfItsOriginal() throws IOException {
+    group.stopAll();
+    try (var moved =
+        new TestGroup(
+            Files.createDirectory(directory.resolve("moved")), IDS.toArray(String[]::new))) {
+      moved.hasSyncRecords = true;
+      Files.createDirectories(moved.getSyncRecordFile("a").getParent());
+      for (String id : IDS) {
+        moved.restoreDisk(id, group.getDataDirectory(id));
+        Files.copy(group.getSyncRecordFile(id), moved.getSyncRecordFile(id));
+      }
+      moved.startAll();
+    }
+
+    group.startReplica("a");
+    group.startReplica("b");
+    group.startReplica("c");
+
+    TestGroup.createWait()
+        .during(Duration.ofSeconds(15))
+        .failFast(() -> group.getReplicas().stream().anyMatch(replica -> replica.log.isReady()))
+        .until(() -> true);
+  }
+
+  @Test
   void silenceOfTheCurrentReplicasEndsNoConflict() throws Exception {
     group.stopAll();
     group.startAll();

@@ -115,13 +115,16 @@ public final class DiskProof implements Closeable {
 
   /** Deletes what the stopped replica of {@code dataDirectory} has left in the host's memory. */
   public static void deleteFiles(Path dataDirectory) throws IOException {
-    deleteFile(DataDirectory.readLocalStartIds(dataDirectory), dataDirectory);
+    deleteFile(DataDirectory.readLocalStartIds(dataDirectory));
     var _ = getLink(dataDirectory).toFile().delete();
   }
 
-  /** Deletes the file of an earlier start, which the peers no longer accept. */
-  static void deleteFile(StartIds previousIds, Path dataDirectory) throws IOException {
-    if (!previousIds.localIds().isEmpty() && isOwnFile(getFile(previousIds), dataDirectory)) {
+  /**
+   * Deletes the file of an earlier start, which the peers no longer accept. A copy deletes that of
+   * its original too, because the replica may have moved.
+   */
+  static void deleteFile(StartIds previousIds) {
+    if (!previousIds.localIds().isEmpty()) {
       var _ = getFile(previousIds).toFile().delete();
     }
   }

@@ -157,7 +157,7 @@ public final class LogWriter implements Closeable {
         new StartHistory.Start(directory.getStartIds().getStartNumber(), getPosition(previousIds));
     StartHistory.updateStarts(directory, isDataLost ? null : start, syncRecord.readPosition());
     syncRecord.recordStart(getPosition(directory.getStartIds()), directory);
-    DiskProof.deleteFile(previousIds, directory.getLocation());
+    DiskProof.deleteFile(previousIds);
   }
 
   /** Records that the log lacks nothing that its replica has ever acknowledged. */
