@@ -316,14 +316,18 @@ final class SchemaMigrationTest extends TrackerTestBase {
         Connection observer = server.openConnection();
         var executor = Executors.newSingleThreadExecutor()) {
       String waitSql =
-          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event IN ('transactionid', 'PgSleep') AND pid = %s)"
+          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event IN ('transactionid', 'tuple', 'PgSleep') AND pid = %s)"
               .formatted(executeSql(installer, "SELECT pg_backend_pid()"));
       executeSql(connection, "BEGIN; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'");
       var tracking = executor.submit(() -> PostgresSchema.trackSchema(installer, "public"));
-      StoreCluster.waitUntil(
-          () -> tracking.isDone() || Connections.queryBoolean(observer, waitSql));
-      boolean hasWaited = !tracking.isDone();
-      executeSql(connection, "COMMIT");
+      boolean hasWaited;
+      try {
+        StoreCluster.waitUntil(
+            () -> tracking.isDone() || Connections.queryBoolean(observer, waitSql));
+        hasWaited = !tracking.isDone();
+      } finally {
+        executeSql(connection, "COMMIT"); // Closing the executor waits for the tracking.
+      }
 
       assertThat(tracking.get()).containsExactly("prices");
       assertThat(hasWaited).isTrue();
