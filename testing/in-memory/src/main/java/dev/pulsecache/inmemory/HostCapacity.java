@@ -47,11 +47,6 @@ public record HostCapacity(
         coreCount, speed, packetNs, packetBatchNs, meanStallNs / 2, maxQueuedPacketCount, ratio);
   }
 
-  /** Returns the mean time for which the hypervisor keeps a core. It grows with the contention. */
-  double getMeanStealNs() {
-    return 3e6 + 6e6 * stealRatio;
-  }
-
   long scaleDurationNs(long durationNs) {
     return (long) (durationNs / speed);
   }

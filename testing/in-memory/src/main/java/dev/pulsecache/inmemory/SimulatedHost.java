@@ -40,11 +40,17 @@ public final class SimulatedHost {
 
   private @Nullable SimulatedZone zone;
   private long sentPacketCount;
+  private double stealRatio;
+  private long sendDelayNs;
+
+  /** When the last sent packet left the delay. A shorter delay must not reorder packets. */
+  private long lastDelayEndNs;
 
   SimulatedHost(InMemorySimulation simulation, HostCapacity capacity, RandomGenerator random) {
     this.simulation = simulation;
     this.capacity = capacity;
     this.random = random;
+    this.stealRatio = capacity.stealRatio();
     this.coreIdleTimesNs = new long[capacity.coreCount()];
     this.sendQueue = new PacketQueue(capacity, random, this::schedulePacket);
     this.receiveQueue = new PacketQueue(capacity, random, this::schedulePacket);
@@ -54,6 +60,13 @@ public final class SimulatedHost {
   /** Driver only. A host without a zone stands for a client outside the cluster. */
   public void setZone(SimulatedZone newZone) {
     zone = newZone;
+  }
+
+  /** Sets the steal ratio, and the added delay of each packet to another host. Driver only. */
+  public void setContention(double newStealRatio, long newSendDelayNs) {
+    stealRatio = newStealRatio;
+    remainingUnstolenNs = 0;
+    sendDelayNs = newSendDelayNs;
   }
 
   /** Returns whether the zones let packets pass between this host and {@code other}. */
@@ -145,12 +158,16 @@ public final class SimulatedHost {
 
   private long drawStealNs() {
     double stealNs = 0;
-    while (capacity.stealRatio() > 0 && remainingUnstolenNs < 0) {
-      stealNs += capacity.getMeanStealNs() * random.nextExponential();
-      remainingUnstolenNs +=
-          capacity.getMeanStealNs() / capacity.stealRatio() * random.nextExponential();
+    while (stealRatio > 0 && remainingUnstolenNs < 0) {
+      stealNs += getMeanStealNs() * random.nextExponential();
+      remainingUnstolenNs += getMeanStealNs() / stealRatio * random.nextExponential();
     }
     return (long) stealNs;
+  }
+
+  /** Returns the mean time for which the hypervisor keeps a core. It grows with the contention. */
+  private double getMeanStealNs() {
+    return 3e6 + 6e6 * stealRatio;
   }
 
   private void advancePacket(long nowNs) {
@@ -158,8 +175,11 @@ public final class SimulatedHost {
       Packet packet = sendQueue.removeDepartingPacket();
       sentPacketCount++;
       SimulatedHost receiver = packet.stream.receiver.host;
-      packet.timeNs +=
-          simulation.costs.latencyNs() + (zone == null ? 0 : zone.getLatencyNs(receiver.zone));
+      lastDelayEndNs = Math.max(lastDelayEndNs, packet.timeNs + sendDelayNs);
+      packet.timeNs =
+          lastDelayEndNs
+              + simulation.costs.latencyNs()
+              + (zone == null ? 0 : zone.getLatencyNs(receiver.zone));
       receiver.addToInbox(packet);
     } else if (receiveQueue.getNextDepartureNs() == nowNs) {
       Packet packet = receiveQueue.removeDepartingPacket();

@@ -66,7 +66,15 @@ final class HostOptions {
               + " a third of the speed.")
   boolean hasCpuSteal;
 
+  @Option(
+      names = "--slow-host-share",
+      paramLabel = "F",
+      description =
+          "After the warm-up, this share of the hosts loses about half of its CPU time, and sends about 50 ms late.")
+  double slowHostShare;
+
   void checkOptions() {
+    WorkloadOptions.checkRange("--slow-host-share", slowHostShare, 0, 0.5);
     WorkloadOptions.checkRange("--speed-spread", speedSpread, 0, 0.9);
     WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.MIN_REPLICA_COUNT, 65_536);
     WorkloadOptions.checkRange("--host-cores", coreCount, 1, 256);

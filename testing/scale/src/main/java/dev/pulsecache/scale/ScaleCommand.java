@@ -308,6 +308,11 @@ public final class ScaleCommand implements Callable<Integer> {
                   readWorkload(1.0, clusterZones).file(), counts.getConfig(), policy, !isCacheOff),
               capacities,
               addedRoundTrip);
+      SlowHosts.scheduleContention(
+          cluster,
+          hosts.slowHostShare,
+          seed,
+          ScaleRun.START_UP_NS + scaled.toSimulatedNs(workload.warmupS()));
       return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
           .runWorkload(seed, policy, Duration.ofSeconds(idleS));
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One run: start-up, warm-up, the scored period, and a period without traffic. */
 final class ScaleRun {
 
-  private static final long START_UP_NS = 1_000_000_000;
+  static final long START_UP_NS = 1_000_000_000;
   private static final int CLIENT_COUNT = 16;
   private static final int ROWS_PER_PAGE = 100_000;
 
