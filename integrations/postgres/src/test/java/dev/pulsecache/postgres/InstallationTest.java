@@ -258,6 +258,18 @@ final class InstallationTest extends TrackerTestBase {
     assertFresh(new Query("SELECT units FROM stock"), "7", "TRUNCATE stock_1", "none");
   }
 
+  /** Unlike a restore, TRUNCATE keeps the generation that the cluster has advanced. */
+  @Test
+  void repairsTruncationOfSchemaInUse() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "TRUNCATE pulse.installation, pulse.binding, pulse.tracked_tables");
+
+    PostgresSchema.installSchema(connection);
+
+    commitSql("UPDATE prices SET cents = 7");
+    assertFresh(createPriceQuery(1), "7", "UPDATE prices SET cents = 5", "5");
+  }
+
   /** Earlier releases read these settings, and send only the digest. */
   @Test
   void acceptsReceiptOfEarlierService() throws SQLException {
