@@ -12,4 +12,4 @@ A model tester found it. A transaction renamed an enum value, the first table wa
 
 **Cost.** The first `track` can wait or fail. 
 - **Still open:** A model tester of the fix found that an open `CREATE TABLE` passes no barrier if the table that it hides is tracked only afterwards. Hits are stale until the poll (`UnnoticedChangeKnownIssuesTest.readIsFreshAfterOpenMigrationHidesNewlyTrackedTable`). The same holds for the previous release.
-- **A hang in CI:** `trackingOfFirstTableWaitsForOpenDdl` once never committed, because it did not see the installer wait. Another session had begun to wait first, so the installer presumably waited for the `tuple` lock, which the test now accepts. That hang also showed an open bug: while the DDL holds its lock, a further session was left waiting every 2 s, presumably the tracker's after each timeout, until the server refused connections.
+- **A hang in CI:** `trackingOfFirstTableWaitsForOpenDdl` once never committed, because it did not see the installer wait. Another session had begun to wait first, so the installer waited for the `tuple` lock, which the test now accepts. That session was [the tracker's](abandoned-statements-fill-postgres.md).

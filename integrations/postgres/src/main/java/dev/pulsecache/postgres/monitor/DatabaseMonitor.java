@@ -524,10 +524,10 @@ public final class DatabaseMonitor implements AutoCloseable {
       Connection connection, InternalQueries queries, Session.Database database)
       throws UncacheableException {
     try {
-      // The sessions of a reader may be read-only by default.
+      // The sessions of a reader may be read-only by default. Open DDL locks the row.
       Connections.executeSql(
           connection,
-          "SET TRANSACTION READ WRITE; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
+          "SET TRANSACTION READ WRITE; SET LOCAL lock_timeout = '1s'; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
               .formatted(registerIfCurrent(queries, database), getLeaseMs(), database.sourceId()));
     } catch (SQLException e) {
       logger.warn("Cannot attach the database to this cluster: {}", e.toString());
