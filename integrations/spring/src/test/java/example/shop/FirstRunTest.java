@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.example.plugin.ClockPlugin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,15 +111,17 @@ class FirstRunTest {
   /** Returns the output of the process. */
   private String runShop(String... options) throws Exception {
     Path clusterFile = directory.resolve("cluster.yaml");
-    try (var link = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var admin = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    // On 127.0.0.1, another test could take a port before the process has started.
+    String host = "127.0.8." + ThreadLocalRandom.current().nextInt(1, 255);
+    try (var link = new ServerSocket(0, 1, InetAddress.ofLiteral(host));
+        var admin = new ServerSocket(0, 1, InetAddress.ofLiteral(host))) {
       Files.writeString(
           clusterFile,
           """
-          services: {shop: {instances: [{id: shop-0, link: "127.0.0.1:%d", admin: "127.0.0.1:%d"}]}}
+          services: {shop: {instances: [{id: shop-0, link: "%s:%d", admin: "%s:%d"}]}}
           store: {shards: 0}
           """
-              .formatted(link.getLocalPort(), admin.getLocalPort()));
+              .formatted(host, link.getLocalPort(), host, admin.getLocalPort()));
     }
     var builder =
         new ProcessBuilder(
