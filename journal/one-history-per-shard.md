@@ -50,8 +50,8 @@ The aim was that no combination with a majority of current disks stays down. Tha
 
 | The majority is current | Its twin |
 |---|---|
-| One disk of a later store or clone came with its sync record, and no other replica is running; or it has no record, and all other hosts rebooted | That disk is the only current one, and the others were rolled back with their records, or are back on hosts from which they had moved. The shard must refuse |
-| One disk, with its record, is from a clone that ran on a bare majority, and no majority is running | That disk and a lagging one are current, and the third is an old or replaced one. Here too a majority is current, but it is another one |
+| One disk is of a later store or clone, no record shows its fork, and no other replica is running | That disk is the only current one, and the others were rolled back with their records, or are back on hosts from which they had moved. The shard must refuse |
+| One disk is from a clone that ran on a bare majority, and no majority is running | That disk and a lagging one are current, and the third is an old or replaced one. Here too a majority is current, but it is another one |
 
 In both, nothing is moved, and the log names the conflicts. I considered storing each start's bound, which would show that the original has committed since the fork. It decides only some of these cases, and needs
 a list of starts per disk and a rule for its gaps, so it was not built.
@@ -69,8 +69,8 @@ The test's first form had 4 million combinations and took 150 s. Those with sile
 ## What a tester found
 
 My first rule let any witness refute a disk that claims to be newer, and counted only a disk with a sync record as possibly newer. Both lost writes that the previous release had kept: two replicas that had moved with copies of their
-directories started again on their previous hosts, where their proofs remained; and the only current disk lacked its record. Both are outside the minority that the exhaustive test enumerated. Now only a running replica refutes a
-trusted disk, and the majority waits too (`twoCopiesFromBeforeARestartDoNotOutvoteTheCurrentDisk`). If the current replica is silent, the two on their previous hosts still form a majority: they hold no evidence.
+directories started again on their previous hosts, where their proofs remained; and the only current disk lacked its record. Both are outside the minority that the exhaustive test enumerated. Now only a running replica refutes such a
+disk, [even one without its record](bugs/previous-hosts-supersede-current-disk.md), and the majority waits too. If the current replica is silent, the two on their previous hosts still form a majority: they hold no evidence.
 
 The tester also showed the second ambiguous case from its other side. One old disk with its record, beside a lagging one, waits after a reboot, where the previous release served. That release loses writes in the twin, so the wait stays.
 

@@ -6,4 +6,4 @@
 - **Fix:** That is undone: a copy deletes the proof of the start from which it was copied.
 - **Test:** `RollbackTest.startOfACopyDeletesTheProofOfItsOriginal`. `ForeignDiskTest.discardsACloneWhileItsPeersRun` has its first scenario again, since its second relied on the undone rule.
 - **Cost:** After a clone has run on the same host, the original's next start needs every peer, as in the previous release.
-- **Still open:** Two old disks with proofs on their previous hosts supersede the current disk if that lacks its sync record, where the previous release refused. The same evidence arises from two foreign disks beside a restarted majority, which must serve. It has no JUnit test.
+- **Related:** [Proofs on previous hosts](previous-hosts-supersede-current-disk.md)

@@ -90,20 +90,30 @@ class ForeignDiskTest extends GroupTestBase {
     assertOnlySuperseded(List.of("c"));
   }
 
-  @Test
-  void twoDisksOfALaterStoreDoNotVouchForEachOther() throws IOException {
-    other.hasSyncRecords = true;
+  /** Unless a peer is running, they look like the only current disks, and the operator decides. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoDisksOfALaterStoreDoNotVouchForEachOther(boolean restartsPeers) throws IOException {
     addMembers(group);
     addMembers(other);
     group.startAll();
     group.writeValues("acknowledged");
     runOtherGroup();
-    group.stopAll();
-    mountOtherDisks(List.of("d", "e"));
+    List<String> foreignIds = List.of("d", "e");
+    foreignIds.forEach(group::stopReplica);
+    mountOtherDisks(foreignIds);
+    if (restartsPeers) {
+      group.stopAll();
+      group.assertRefusalToRun();
+      for (String id : foreignIds) {
+        group.stopReplica(id);
+        group.eraseDisk(id);
+      }
+    }
 
     group.startAll();
 
-    assertOnlySuperseded(List.of("d", "e"));
+    assertOnlySuperseded(restartsPeers ? List.of() : foreignIds);
   }
 
   @Test

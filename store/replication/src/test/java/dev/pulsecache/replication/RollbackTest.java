@@ -2,6 +2,7 @@ package dev.pulsecache.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.replication.disk.DataDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -34,12 +35,7 @@ class RollbackTest extends GroupTestBase {
     group.writeValues("first");
     group.waitForValues("first");
     TestGroup.waitUntil(() -> IDS.stream().allMatch(id -> readCommittedIndex(id) > 0));
-    for (String id : IDS) {
-      oldDisks.put(id, group.backUpDisk(id));
-      for (Path file : listRecordFiles(id)) {
-        oldRecords.put(file, Files.readAllBytes(file));
-      }
-    }
+    backUp(IDS);
   }
 
   @ParameterizedTest
@@ -56,8 +52,18 @@ class RollbackTest extends GroupTestBase {
     assertRefusalUntilTheLossIsAccepted();
   }
 
-  @Test
-  void oneCurrentRecordExposesARollbackAfterAReboot() throws IOException {
+  /** The peers supersede a disk from an earlier start than theirs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneCurrentRecordExposesARollbackAfterAReboot(boolean isItsDiskSuperseded)
+      throws IOException {
+    if (isItsDiskSuperseded) {
+      group.stopReplica("e");
+      group.startAll();
+      group.stopAll();
+      backUp(IDS.subList(0, 4));
+      group.startAll();
+    }
     writeAndStop();
     rebootHosts();
 
@@ -79,6 +85,39 @@ class RollbackTest extends GroupTestBase {
     group.startAll();
 
     assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The records of replicas that never received a write cannot show its loss",
+      withExceptions = AssertionError.class)
+  void refusesARollbackOfEveryDiskBesideTwoLaggingRecords() throws IOException {
+    List<String> laggingIds = IDS.subList(3, 5);
+    laggingIds.forEach(group::stopReplica);
+    backUp(laggingIds);
+    group.writeValues("acknowledged");
+    group.stopAll();
+    rebootHosts();
+    rollBack(laggingIds);
+
+    group.startAll();
+
+    assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
+  }
+
+  @Test
+  void copyOfADirectoryRepeatsNoAcceptanceOfALoss() throws IOException {
+    group.stopAll();
+    for (String id : IDS) {
+      DataDirectory.recordLossAcceptance(group.getDataDirectory(id));
+    }
+    backUp(IDS);
+    group.startAll();
+    writeAndStop();
+
+    rollBack(/* currentRecordIds= */ IDS);
+
+    assertRefusalUntilTheLossIsAccepted();
   }
 
   @Test
@@ -168,6 +207,15 @@ class RollbackTest extends GroupTestBase {
     long writeIndex = group.getReplica("e").stateMachine.getLastIndex();
     TestGroup.waitUntil(() -> readCommittedIndex("e") >= writeIndex);
     group.stopAll();
+  }
+
+  private void backUp(List<String> ids) throws IOException {
+    for (String id : ids) {
+      oldDisks.put(id, group.backUpDisk(id));
+      for (Path file : listRecordFiles(id)) {
+        oldRecords.put(file, Files.readAllBytes(file));
+      }
+    }
   }
 
   private void rebootHosts() throws IOException {

@@ -121,15 +121,15 @@ final class DataCheck {
   }
 
   private @Nullable Problem findProblem(ClusterConfig config, ReplicaConfig replica) {
-    if (DataDirectory.hasLossAcceptance(replica.dataDirectory())) {
-      return null;
-    }
-    Problem problem = findLocationProblem(replica);
-    if (problem != null) {
-      return problem;
-    }
-    Path recordFile = SyncRecordLocation.getFile(config, replica, state);
     try {
+      if (DataDirectory.hasLossAcceptance(replica.dataDirectory())) {
+        return null;
+      }
+      Problem problem = findLocationProblem(replica);
+      if (problem != null) {
+        return problem;
+      }
+      Path recordFile = SyncRecordLocation.getFile(config, replica, state);
       return switch (SyncRecord.compareWithData(recordFile, replica.dataDirectory())) {
         case CONSISTENT -> null;
         case RECORD_MISSING -> new Problem(replica, "lacks its sync record " + recordFile, false);

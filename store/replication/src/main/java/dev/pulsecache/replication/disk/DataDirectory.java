@@ -38,7 +38,6 @@ public final class DataDirectory implements Closeable {
   private static final String SUPERSEDED_PREFIX = "superseded-";
   private static final String ID_FILE_NAME = "directory-id";
   private static final String INCOMPLETE_FILE_NAME = "incomplete";
-  private static final String ACCEPTANCE_FILE_NAME = "accepts-loss";
   private static final String JOINED_FILE_NAME = "joined";
   private static final String CHECKSUM_KEY = "crc32c=";
   private static final String MEMBERS_KEY = "members=";
@@ -132,15 +131,17 @@ public final class DataDirectory implements Closeable {
     syncPath(path);
   }
 
-  /** Makes the stopped replica in {@code path} accept a loss, until it has caught up. */
+  /**
+   * Makes the stopped replica in {@code path} accept a loss, until it has caught up or its host
+   * reboots.
+   */
   public static void recordLossAcceptance(Path path) throws IOException {
     createDirectoryDurably(path);
-    syncPath(Files.write(path.resolve(ACCEPTANCE_FILE_NAME), new byte[0]));
-    syncPath(path);
+    LossAcceptance.createFiles(path);
   }
 
-  public static boolean hasLossAcceptance(Path path) {
-    return Files.exists(path.resolve(ACCEPTANCE_FILE_NAME));
+  public static boolean hasLossAcceptance(Path path) throws IOException {
+    return LossAcceptance.isValid(path);
   }
 
   /** Returns the file whose presence says that this replica has lost its data or never had any. */
@@ -154,11 +155,10 @@ public final class DataDirectory implements Closeable {
 
   /** Records that this replica has caught up with its group. */
   public void markComplete() throws IOException {
-    for (Path marker : List.of(getIncompleteMarker(), resolveFile(ACCEPTANCE_FILE_NAME))) {
-      if (Files.deleteIfExists(marker)) {
-        syncPath(path);
-      }
+    if (Files.deleteIfExists(getIncompleteMarker())) {
+      syncPath(path);
     }
+    LossAcceptance.deleteFiles(path);
   }
 
   /** Returns whether files were ever moved aside, which shows that the group had data. */

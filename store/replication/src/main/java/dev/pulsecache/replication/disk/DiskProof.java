@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskProof implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(DiskProof.class);
-  private static final Path DIRECTORY = Path.of("/dev/shm");
+  static final Path DIRECTORY = Path.of("/dev/shm");
 
   /** What the host's memory shows about a data directory. */
   public enum Finding {

@@ -33,7 +33,12 @@ public final class SyncRecord implements Closeable {
     /** The data ends before the recorded sync. */
     DATA_BEHIND,
     /** The data has run on elsewhere, without the recorded sync. */
-    DATA_FORKED
+    DATA_FORKED;
+
+    /** Returns whether the data lacks the recorded sync. */
+    public boolean exposesData() {
+      return this == DATA_BEHIND || this == DATA_FORKED;
+    }
   }
 
   public static final SyncRecord NONE = new SyncRecord(null, "");

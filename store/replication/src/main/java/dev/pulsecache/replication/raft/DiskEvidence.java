@@ -139,7 +139,8 @@ record DiskEvidence(
     if (!local.conflictsWithAny(peers)) {
       return Verdict.CURRENT;
     }
-    return isExposed() && local.conflictsWithAny(peers.stream().filter(this::isTrusted).toList())
+    return syncRecord.exposesData()
+            && local.conflictsWithAny(peers.stream().filter(this::isTrusted).toList())
         ? Verdict.SUPERSEDED
         : Verdict.CONFLICTING;
   }
@@ -148,24 +149,21 @@ record DiskEvidence(
     if (majorities.stream().noneMatch(local::conflictsWithAny)) {
       boolean isContested =
           majorities.stream()
-              .anyMatch(
-                  majority ->
-                      peers.stream()
-                          .anyMatch(peer -> peer.complete() && mayBeNewer(peer, majority)));
+              .anyMatch(majority -> peers.stream().anyMatch(peer -> mayBeNewer(peer, majority)));
       return isContested ? Verdict.CONFLICTING : Verdict.CURRENT;
     }
     return majorities.stream()
             .allMatch(
                 majority ->
                     local.conflictsWithAny(majority)
-                        && (isExposed() || !mayBeNewer(local, majority)))
+                        && (syncRecord == Comparison.DATA_FORKED || !mayBeNewer(local, majority)))
         ? Verdict.SUPERSEDED
         : Verdict.CONFLICTING;
   }
 
   /**
    * Returns whether {@code disk} may be the only current one, which looks like a later store's disk
-   * beside a current majority. A proof does not refute a trusted disk, because it stays on a host
+   * beside a current majority. Only a running member refutes that, because a proof stays on a host
    * from which its replica has moved.
    */
   private static boolean mayBeNewer(ReplicaStatus disk, List<ReplicaStatus> majority) {
@@ -175,13 +173,9 @@ record DiskEvidence(
             .filter(disk::conflictsWith)
             .allMatch(
                 member ->
-                    !(disk.complete() ? member.recovered() : member.isWitness())
+                    !member.recovered()
                         && state.knowsSuccessorOf(member.registration())
                         && !member.registration().knowsSuccessorOf(state));
-  }
-
-  private boolean isExposed() {
-    return syncRecord == Comparison.DATA_BEHIND || syncRecord == Comparison.DATA_FORKED;
   }
 
   /**

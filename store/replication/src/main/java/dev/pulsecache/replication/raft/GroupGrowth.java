@@ -39,6 +39,15 @@ final class GroupGrowth {
             || grownIds.stream().filter(voterIds::contains).count() > voterIds.size() / 2);
   }
 
+  /**
+   * Returns whether the answer of {@code peer} counts in the recovery of {@code local}. A peer that
+   * counts more members is no voter, but its conflict may expose a copy from before the growth.
+   */
+  static boolean isAnswerRelevant(ReplicaStatus local, ReplicaStatus peer) {
+    return peer.growing() == local.growing()
+        || (local.growing() && !local.isVerified() && local.conflictsWith(peer));
+  }
+
   private static boolean hasGrown(ReplicaStatus peer) {
     return !peer.growing() && !peer.registration().startIds().localIds().isEmpty();
   }

@@ -58,7 +58,11 @@ final class RecoveryGate {
   private final GroupGrowth growth = new GroupGrowth();
   private final Runnable joinListener;
   private final Recovery recovery;
+  private final SyncRecord.Comparison recordComparison;
+
+  /** {@link #recordComparison}, unless the proof exposes the data. */
   private final SyncRecord.Comparison syncRecord;
+
   private final boolean keepsProof;
   private final boolean wasToldToAcceptLoss;
   private final IncarnationHandshake registration;
@@ -117,8 +121,13 @@ final class RecoveryGate {
     this.dataReset = dataReset;
     this.versions = versions;
     this.commits = commits;
-    syncRecord = compareWithRecords(settings);
-    keepsProof = settings.syncRecordFile() != null;
+    Path recordFile = settings.syncRecordFile();
+    recordComparison =
+        recordFile == null
+            ? SyncRecord.Comparison.CONSISTENT
+            : SyncRecord.compareWithData(recordFile, settings.dataDirectory());
+    syncRecord = recordFile == null ? recordComparison : compareWithProof(recordFile);
+    keepsProof = recordFile != null;
     hasProof =
         syncRecord == SyncRecord.Comparison.CONSISTENT
             && storage.getFindingAtStart() == DiskProof.Finding.PROVEN;
@@ -130,18 +139,12 @@ final class RecoveryGate {
     quarantined = directory.hasQuarantinedFiles();
   }
 
-  private SyncRecord.Comparison compareWithRecords(ReplicaSettings settings) throws IOException {
-    Path recordFile = settings.syncRecordFile();
-    if (recordFile == null) {
-      return SyncRecord.Comparison.CONSISTENT;
-    }
-    SyncRecord.Comparison comparison =
-        SyncRecord.compareWithData(recordFile, settings.dataDirectory());
-    if (comparison != SyncRecord.Comparison.CONSISTENT) {
+  private SyncRecord.Comparison compareWithProof(Path recordFile) {
+    if (recordComparison != SyncRecord.Comparison.CONSISTENT) {
       logger.warn(
           "{} counts as lost until it has caught up, because {} its sync record {}",
           directory,
-          comparison == SyncRecord.Comparison.RECORD_MISSING
+          recordComparison == SyncRecord.Comparison.RECORD_MISSING
               ? "it may be an old copy without"
               : "it is an old copy that lacks the sync in",
           recordFile);
@@ -151,7 +154,7 @@ final class RecoveryGate {
           directory);
       return SyncRecord.Comparison.DATA_BEHIND;
     }
-    return comparison;
+    return recordComparison;
   }
 
   /** Thread-safe. */
@@ -318,7 +321,7 @@ final class RecoveryGate {
     if (!recovered
         && peerIds.contains(peerId)
         && response.status().members().equals(network.formatMembers())
-        && response.status().growing() == isGrowing()) {
+        && GroupGrowth.isAnswerRelevant(getLocalStatus(), response.status())) {
       recovery.addResponse(peerId, response.round(), response.status());
       finishRoundIfAnswered();
     }
@@ -501,7 +504,10 @@ final class RecoveryGate {
             directory,
             directory.quarantineSupersededFiles());
         quarantined = true;
-        commits.setIndex(0);
+        // A record that exposes the data has not come with it, so its index is the group's.
+        if (!recordComparison.exposesData()) {
+          commits.setIndex(0);
+        }
         dataReset.run();
         logTail = null;
       }

@@ -10,13 +10,13 @@ import dev.pulsecache.replication.raft.ModelTimeline.Size;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,6 +34,10 @@ class DiskEvidenceTest {
                                 .map(
                                     hasRestarts ->
                                         new ModelTimeline(size, hasRestarts, laggingCount))));
+  }
+
+  static Stream<ModelTimeline> listTimelinesWithRestarts() {
+    return listTimelines().filter(timeline -> timeline.hasRestarts);
   }
 
   @ParameterizedTest
@@ -83,15 +87,44 @@ class DiskEvidenceTest {
 
   /** With proofs, the two others have started again on hosts from which they had moved. */
   @ParameterizedTest
-  @CsvSource({"RUNNING,PROVEN", "PROVEN,PROVEN", "REBOOTED,PROVEN", "RECORD_MISSING,REBOOTED"})
-  void twoCopiesFromBeforeARestartDoNotOutvoteTheCurrentDisk(Host currentHost, Host otherHost) {
-    var old = new Member(Origin.OLD_START, otherHost, /* isSilent= */ false);
-    var shard =
-        new ModelShard(
-            new ModelTimeline(Size.THREE, /* hasRestarts= */ true, /* laggingCount= */ 0),
-            List.of(new Member(Origin.CURRENT, currentHost, /* isSilent= */ false), old, old));
+  @MethodSource("listTimelinesWithRestarts")
+  void copiesFromBeforeARestartDoNotOutvoteTheCurrentDisk(ModelTimeline timeline) {
+    List<Member> options =
+        Stream.of(
+                createMembers(
+                    Origin.CURRENT, Host.RUNNING, Host.PROVEN, Host.REBOOTED, Host.RECORD_MISSING),
+                createMembers(Origin.OLD_START, Host.PROVEN, Host.REBOOTED, Host.RECORD_MISSING),
+                createMembers(Origin.EMPTY, Host.REBOOTED))
+            .flatMap(List::stream)
+            .toList();
+    for (List<Member> members :
+        listCombinations(timeline, options, prefix -> isCurrent(prefix.getFirst()))) {
+      var shard = new ModelShard(timeline, members);
 
-    shard.runRounds(shard.replicas.reversed());
+      shard.runRounds(shard.replicas.reversed());
+
+      assertThat(findLoss(shard)).as("%s", members).isNull();
+    }
+  }
+
+  @Test
+  void copyThatIsBehindItsRecordExposesEarlierCopies() {
+    ModelShard shard = createTwoOldCopiesBeside(Origin.OLD_LOG, Host.RECORD_AHEAD);
+
+    shard.runRounds(shard.replicas);
+
+    assertThat(shard.admittedLogs).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The disks and proofs equal those of a majority that restarts while the third is down",
+      withExceptions = AssertionError.class)
+  void originalsOfMovedReplicasDoNotServeWhileTheCurrentOneIsSilent() {
+    ModelShard shard = createTwoOldCopiesBeside(Origin.CURRENT, Host.RUNNING);
+
+    shard.runRounds(shard.replicas.subList(1, 3));
 
     assertThat(findLoss(shard)).isNull();
   }
@@ -111,6 +144,17 @@ class DiskEvidenceTest {
     shard.runRounds(shard.replicas);
 
     assertThat(shard.replicas).allMatch(Replica::isRunning);
+  }
+
+  private static ModelShard createTwoOldCopiesBeside(Origin origin, Host host) {
+    var old = new Member(Origin.OLD_START, Host.PROVEN, /* isSilent= */ false);
+    return new ModelShard(
+        new ModelTimeline(Size.THREE, /* hasRestarts= */ true, /* laggingCount= */ 0),
+        List.of(new Member(origin, host, /* isSilent= */ false), old, old));
+  }
+
+  private static List<Member> createMembers(Origin origin, Host... hosts) {
+    return Stream.of(hosts).map(host -> new Member(origin, host, /* isSilent= */ false)).toList();
   }
 
   private static @Nullable String findFault(ModelTimeline timeline, List<Member> members) {
@@ -163,9 +207,9 @@ class DiskEvidenceTest {
                   boolean isTrusted = member.host() != Host.RECORD_MISSING;
                   return switch (member.origin()) {
                     case PARTIAL_CLONE ->
-                        isTrusted || upToDateHosts.contains(Host.REBOOTED) || !hasWitness;
+                        isTrusted || !Set.copyOf(upToDateHosts).equals(Set.of(Host.RUNNING));
                     case LATER_STORE, EARLIER_CLONE, LATER_CLONE ->
-                        isTrusted ? !upToDateHosts.contains(Host.RUNNING) : !hasWitness;
+                        !upToDateHosts.contains(Host.RUNNING);
                     case OLD_START -> isTrusted && !hasWitness && timeline.laggingCount > 0;
                     case CURRENT, EMPTY, OLD_LOG, EARLIER_STORE -> false;
                   };

@@ -20,7 +20,16 @@ final class ModelShard {
     PROVEN,
     /** It has no proof, and a sync record that matches the disk. */
     REBOOTED,
-    RECORD_MISSING
+    RECORD_MISSING,
+    RECORD_AHEAD;
+
+    Comparison getComparison() {
+      return switch (this) {
+        case RUNNING, PROVEN, REBOOTED -> Comparison.CONSISTENT;
+        case RECORD_MISSING -> Comparison.RECORD_MISSING;
+        case RECORD_AHEAD -> Comparison.DATA_BEHIND;
+      };
+    }
   }
 
   record Member(Origin origin, Host host, boolean isSilent) {}
@@ -38,7 +47,7 @@ final class ModelShard {
       this.member = member;
       this.disk = disk;
       phase = member.host == Host.RUNNING ? Phase.REGISTERED : Phase.UNVERIFIED;
-      isComplete = !disk.writes.isEmpty() && member.host != Host.RECORD_MISSING;
+      isComplete = !disk.writes.isEmpty() && member.host.getComparison() == Comparison.CONSISTENT;
       updateStatus();
     }
 
@@ -84,7 +93,7 @@ final class ModelShard {
       }
       List<Replica> peers =
           others.stream()
-              .filter(other -> other.disk.memberCount == disk.memberCount)
+              .filter(other -> GroupGrowth.isAnswerRelevant(status, other.status))
               .filter(other -> listVoterIds().contains(other.disk.id))
               .toList();
       DiskEvidence.Verdict verdict = collectEvidence(peers).decideVerdict();
@@ -140,7 +149,7 @@ final class ModelShard {
     private DiskEvidence collectEvidence(List<Replica> peers) {
       return new DiskEvidence(
           status,
-          member.host == Host.RECORD_MISSING ? Comparison.RECORD_MISSING : Comparison.CONSISTENT,
+          member.host.getComparison(),
           peers.stream().map(peer -> peer.status).toList(),
           disk.memberCount);
     }

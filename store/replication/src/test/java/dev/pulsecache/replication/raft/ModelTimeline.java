@@ -55,7 +55,7 @@ final class ModelTimeline {
   /** This many of the last members have missed the restarts and the second write. */
   final int laggingCount;
 
-  private final boolean hasRestarts;
+  final boolean hasRestarts;
   private final Map<Origin, List<ModelDisk>> disks = new EnumMap<>(Origin.class);
   private long time;
 

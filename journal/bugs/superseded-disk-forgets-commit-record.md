@@ -1,0 +1,14 @@
+# Setting a disk aside discarded its current commit record
+
+- **Found by:** a model developer, by reading, and shown by a test with real sockets and files.
+- **Symptom:** All five disks were rolled back, and one sync record stayed current. If that record's disk was from an earlier start than the others, the shard served without the later writes.
+- **Cause:** A superseded disk reset its commit index, since the record might have come with a foreign disk.
+- **Fix:** The index stays if the sync record exposes the disk, because such a record has not come with it.
+- **Test:** `RollbackTest.oneCurrentRecordExposesARollbackAfterAReboot`
+- **Cost:** None.
+
+## Fewer than three current records of five
+
+A tester lost a write with two current records, after all replicas had stopped within 0.1 s of it. Writing the commit record before each acknowledgement would close that window only for the leader's record.
+No rule closes it for any two: a write needs three replicas, so the two whose records remain may never have received it. All bytes then equal those of the moment before the write
+(`RollbackTest.refusesARollbackOfEveryDiskBesideTwoLaggingRecords`, an expected failure). The documented 0.1 s also holds only if the processes end. The records are not synced, so a real power loss takes up to the kernel's writeback delay from them.
