@@ -98,7 +98,12 @@ public final class RunEffects {
   public boolean awaitWrites() {
     List<Call<?>> writes = getWrites();
     scope.waiter.awaitAll(writes);
-    return writes.stream().anyMatch(Call::mayHaveEffect);
+    for (Call<?> write : writes) {
+      if (write.mayHaveEffect()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.pulsecache.runtime.scheduler;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.transport.IoLoop;
-import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,11 @@ public final class HandlerScheduler {
    * timers between slices, so they stay on time however long this queue is.
    */
   public long getLoopDelayNs() {
-    return Arrays.stream(lastWaitsNsByRank).max().orElseThrow();
+    long delayNs = 0;
+    for (long waitNs : lastWaitsNsByRank) {
+      delayNs = Math.max(delayNs, waitNs);
+    }
+    return delayNs;
   }
 
   /** Returns how long slices of {@code rank} currently wait for the event loop or a worker. */

@@ -12,13 +12,12 @@ final class SliceProfile {
 
   /**
    * A longer slice may have waited for a core. That must not move work to more threads, which would
-   * add to the competition for cores, so it only makes the next slices use a {@link
+   * add to the competition for cores, so it only counts towards the use of a {@link
    * ThreadStopwatch}.
    */
   static final int MAX_ELAPSED_SAMPLE_NS = 500_000;
 
-  private static final int STOPWATCH_SLICE_COUNT = 16;
-  private static final int MAX_ACTIVE_SAMPLE_NS = 8 * MAX_INLINE_MEAN_NS;
+  private static final int MAX_SAMPLE_NS = 8 * MAX_INLINE_MEAN_NS;
 
   private static final long MIN_PENALTY_NS = 100_000_000;
   private static final long MAX_PENALTY_NS = 10_000_000_000L;
@@ -26,7 +25,8 @@ final class SliceProfile {
   /** Starts above the limit, so that an unmeasured handler runs on a worker. */
   private int meanNs = 2 * MAX_INLINE_MEAN_NS;
 
-  private int remainingStopwatchSliceCount = STOPWATCH_SLICE_COUNT;
+  /** Includes the waits for a core, so it is an upper bound of the mean active time. */
+  private int elapsedMeanNs = meanNs;
 
   // Confined to the event loop.
   private long penaltyEndNs = Long.MIN_VALUE;
@@ -40,27 +40,23 @@ final class SliceProfile {
     return meanNs;
   }
 
+  /**
+   * A stopwatch makes system calls, so it is used only if the slices may be too long on average.
+   */
   boolean needsActiveTime() {
-    return remainingStopwatchSliceCount > 0;
+    return elapsedMeanNs > MAX_ELAPSED_SAMPLE_NS;
   }
 
-  /** Records a slice that was timed by the wall clock, and returns the capped sample. */
+  /** Records a slice that was timed only by the wall clock, and returns the capped sample. */
   int recordElapsedTime(long elapsedNs) {
-    return addSample(elapsedNs, MAX_ELAPSED_SAMPLE_NS);
+    return recordSlice(Math.min(elapsedNs, MAX_ELAPSED_SAMPLE_NS), elapsedNs);
   }
 
-  /** Records a duration that excludes waits for a core, and returns the capped sample. */
+  /** Returns the capped sample of {@code activeNs}, which excludes waits for a core. */
   @CanIgnoreReturnValue
-  int recordSlice(long activeNs) {
-    return addSample(activeNs, MAX_ACTIVE_SAMPLE_NS);
-  }
-
-  private int addSample(long durationNs, int capNs) {
-    remainingStopwatchSliceCount =
-        durationNs > MAX_ELAPSED_SAMPLE_NS
-            ? STOPWATCH_SLICE_COUNT
-            : Math.max(0, remainingStopwatchSliceCount - 1);
-    int sampleNs = (int) Math.min(durationNs, capNs);
+  int recordSlice(long activeNs, long elapsedNs) {
+    elapsedMeanNs += ((int) Math.min(elapsedNs, MAX_SAMPLE_NS) - elapsedMeanNs) / SMOOTHING_DIVISOR;
+    int sampleNs = (int) Math.min(activeNs, MAX_SAMPLE_NS);
     meanNs += (sampleNs - meanNs) / SMOOTHING_DIVISOR;
     return sampleNs;
   }

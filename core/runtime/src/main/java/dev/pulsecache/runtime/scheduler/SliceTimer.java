@@ -19,6 +19,6 @@ final class SliceTimer {
     long elapsedNs = nowNs - startNs;
     return stopwatch == null || elapsedNs <= SliceProfile.MAX_ELAPSED_SAMPLE_NS
         ? profile.recordElapsedTime(elapsedNs)
-        : profile.recordSlice(stopwatch.measureActiveNs());
+        : profile.recordSlice(stopwatch.measureActiveNs(), elapsedNs);
   }
 }

@@ -98,10 +98,22 @@ class HandlerSchedulerTest {
 
   @Test
   void waitsForCoreDoNotMoveHandlerOffLoop() {
-    IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000));
+    IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000, 10_000));
     IntStream.range(0, 200).forEach(_ -> profile.recordElapsedTime(20_000_000));
 
     assertThat(profile.isShort(0)).isTrue();
+    assertThat(profile.needsActiveTime()).isTrue();
+  }
+
+  @Test
+  void usesStopwatchOnlyWhileLongSlicesAreFrequent() {
+    IntStream.range(0, 200).forEach(_ -> profile.recordElapsedTime(100_000));
+    for (int index = 0; index < 1000; index++) {
+      var _ = profile.recordElapsedTime(index % 20 == 0 ? 3_000_000 : 100_000);
+      assertThat(profile.needsActiveTime()).isFalse();
+    }
+
+    IntStream.range(0, 4).forEach(_ -> profile.recordElapsedTime(3_000_000));
     assertThat(profile.needsActiveTime()).isTrue();
   }
 
@@ -115,14 +127,14 @@ class HandlerSchedulerTest {
 
   @Test
   void longOrStallingSlicesKeepHandlerOffLoop() {
-    IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000));
+    IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000, 10_000));
     assertThat(profile.isShort(0)).isTrue();
 
     IntStream.range(0, 5).forEach(_ -> profile.recordPreemption(0));
     assertThat(profile.isShort(2_000_000_000)).isFalse();
     assertThat(profile.isShort(Long.MAX_VALUE)).isTrue();
 
-    IntStream.range(0, 100).forEach(_ -> profile.recordSlice(5_000_000));
+    IntStream.range(0, 100).forEach(_ -> profile.recordSlice(5_000_000, 5_000_000));
     assertThat(profile.isShort(Long.MAX_VALUE)).isFalse();
   }
 
