@@ -65,7 +65,8 @@ final class CanonicalJson {
     module.setSerializerModifier(new CollectionSorter());
     module.setDeserializerModifier(new Singletons());
     module.setDeserializers(new UnmodifiableDeserializers());
-    return JsonMapper.builder(new BoundedJsonFactory(factory))
+    return JsonMapper.builder(
+            new BoundedJsonFactory(factory.rebuild().recyclerPool(JsonBufferPool.INSTANCE).build()))
         .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         // By default, Jackson maps some unequal values to the same JSON.
