@@ -23,7 +23,7 @@ public final class ClassPathMonitor implements AutoCloseable {
   private static final long MAX_POLL_INTERVAL_NS = 1_000_000_000;
 
   /** The interval is this multiple of the duration of a poll. */
-  private static final int POLL_INTERVAL_FACTOR = 200;
+  private static final int POLL_INTERVAL_FACTOR = 1000;
 
   private final Map<Path, String> manifestClassPaths = new HashMap<>();
   private volatile long version;

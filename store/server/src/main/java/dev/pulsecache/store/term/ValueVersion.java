@@ -34,7 +34,8 @@ import java.util.zip.ZipException;
  */
 final class ValueVersion {
   private final HashStream64 hash = Hashing.komihash5_0().hashStream();
-  private final Set<Path> hashedEntries = new HashSet<>();
+  private final Set<Path> visitedEntries = new HashSet<>();
+  private final Set<Path> expandedRealPaths = new HashSet<>();
 
   private final FileHasher fileHasher;
   private final Map<Path, String> manifestClassPaths;
@@ -97,24 +98,33 @@ final class ValueVersion {
   }
 
   private void hashEntry(Path entry) throws IOException {
-    if (!Files.exists(entry) || !hashedEntries.add(entry.toRealPath())) {
+    if (!visitedEntries.add(entry)) {
       return;
     }
-    try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-        hash.putString(entry.relativize(file).toString());
-        fileHasher.hashFile(file, hash);
+    if (Files.isRegularFile(entry)) {
+      hashJar(entry);
+    } else if (Files.exists(entry) && expandedRealPaths.add(entry.toRealPath())) {
+      try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
+        for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+          hash.putString(entry.relativize(file).toString());
+          fileHasher.hashFile(file, hash);
+        }
       }
     }
-    if (Files.isRegularFile(entry)) {
-      String classPath = manifestClassPaths.get(entry);
-      if (classPath == null) {
-        classPath = readManifestClassPath(entry);
-        manifestClassPaths.put(entry, classPath);
-      }
-      var references = new StringTokenizer(classPath);
+  }
+
+  private void hashJar(Path jar) throws IOException {
+    fileHasher.hashFile(jar, hash);
+    String classPath = manifestClassPaths.get(jar);
+    if (classPath == null) {
+      classPath = readManifestClassPath(jar);
+      manifestClassPaths.put(jar, classPath);
+    }
+    var references = new StringTokenizer(classPath);
+    // Resolving a path takes a system call per component, and only references can form a cycle.
+    if (references.hasMoreTokens() && expandedRealPaths.add(jar.toRealPath())) {
       while (references.hasMoreTokens()) {
-        hashEntry(entry.resolveSibling(URI.create(references.nextToken()).getSchemeSpecificPart()));
+        hashEntry(jar.resolveSibling(URI.create(references.nextToken()).getSchemeSpecificPart()));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.TimeZone;
@@ -50,6 +51,27 @@ final class ValueVersionTest {
     try (var loader =
         new URLClassLoader(new URL[] {installation.resolve(listedJar).toUri().toURL()})) {
       return ValueVersion.computeVersion(CONFIG, loader);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"application.jar", "library.jar", "absent.jar"})
+  void attributesFollowEveryLoadableJar(String writtenJar) throws IOException {
+    Path jar = directory.resolve("application.jar");
+    Files.createSymbolicLink(directory.resolve("cycle"), directory);
+    writeJar(jar, "absent.jar library.jar cycle/application.jar", 0);
+    writeJar(directory.resolve("library.jar"), "", 0);
+    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
+      var manifestClassPaths = new HashMap<Path, String>();
+      long hash = ValueVersion.hashFileAttributes(loader, manifestClassPaths);
+      assertThat(ValueVersion.hashFileAttributes(loader, manifestClassPaths)).isEqualTo(hash);
+
+      writeJar(
+          directory.resolve(writtenJar),
+          "a-name-that-changes-the-size-of-this-file-by-many-bytes-0123456789.jar",
+          1);
+
+      assertThat(ValueVersion.hashFileAttributes(loader, manifestClassPaths)).isNotEqualTo(hash);
     }
   }
 
