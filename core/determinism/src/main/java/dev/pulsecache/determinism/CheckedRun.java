@@ -273,6 +273,11 @@ public final class CheckedRun {
     }
   }
 
+  /** Like {@link #addAllocatedObject}, for an object that is no extension of Jackson. */
+  void addOrdinaryObject(Object object) {
+    addObject(object, Origin.ALLOCATED);
+  }
+
   void addCapturedObject(Object object) {
     addObject(object, Origin.CAPTURED);
   }

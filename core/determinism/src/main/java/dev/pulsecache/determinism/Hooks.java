@@ -221,7 +221,9 @@ public final class Hooks {
   /** Links the second hook in a constructor, which takes the new object. */
   public static CallSite linkAllocation(Lookup caller, String hookName, MethodType type) {
     if (FieldAccess.hasCheckedField(caller.lookupClass())) {
-      return linkConsumer(type, Hooks::recordAllocation);
+      Class<?> ordinaryClass =
+          JacksonTypes.isExtension(caller.lookupClass()) ? null : caller.lookupClass();
+      return linkConsumer(type, object -> recordAllocation(object, ordinaryClass));
     }
     return linkConsumer(type, Captures.areChecked ? Hooks::recordOptionalAllocation : null);
   }
@@ -233,9 +235,15 @@ public final class Hooks {
     }
   }
 
-  private static void recordAllocation(@Nullable Object object) {
+  /** {@code ordinaryClass} is null, or known to be no extension of Jackson. */
+  private static void recordAllocation(@Nullable Object object, @Nullable Class<?> ordinaryClass) {
     CheckedRun run = CheckedRun.findCurrent();
-    if (run != null && object != null) {
+    if (run == null || object == null) {
+      return;
+    }
+    if (object.getClass() == ordinaryClass) {
+      run.addOrdinaryObject(object);
+    } else {
       run.addAllocatedObject(object);
     }
   }

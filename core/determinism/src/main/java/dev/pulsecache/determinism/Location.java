@@ -1,6 +1,7 @@
 package dev.pulsecache.determinism;
 
 import dev.pulsecache.determinism.allowlist.Profile;
+import java.util.regex.Pattern;
 
 /**
  * The method of the application that contains a checked instruction.
@@ -8,6 +9,8 @@ import dev.pulsecache.determinism.allowlist.Profile;
  * @param isInLambda whether the instruction is in a lambda or a method reference of that method
  */
 record Location(Class<?> type, String methodName, boolean isInLambda) {
+  private static final Pattern LAMBDA_BODY_NAME = Pattern.compile("^lambda\\$(.+)\\$\\d+$");
+
   /** {@code methodName} may be that of a lambda's body. */
   Location(Class<?> type, String methodName) {
     this(type, methodName, methodName.contains("lambda$"));
@@ -15,7 +18,7 @@ record Location(Class<?> type, String methodName, boolean isInLambda) {
 
   /** Returns the name of the class and of the method in the source code. */
   String getMemberName() {
-    String name = methodName.replaceFirst("^lambda\\$(.+)\\$\\d+$", "$1");
+    String name = LAMBDA_BODY_NAME.matcher(methodName).replaceFirst("$1");
     return type.getName() + "." + (name.equals("<init>") ? "new" : name);
   }
 

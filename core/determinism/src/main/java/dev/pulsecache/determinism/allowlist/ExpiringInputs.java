@@ -10,6 +10,15 @@ public final class ExpiringInputs {
   private static final TrustedCalls MEMBERS = readPatterns("expiring-members.txt");
   private static final TrustedCalls CLASSES = readPatterns("expiring-classes.txt");
 
+  private static final ClassValue<Boolean> IS_EXPIRING_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return SharedValues.listSupertypes(type).stream()
+              .anyMatch(supertype -> CLASSES.containsAllMembers(supertype.getName()));
+        }
+      };
+
   private ExpiringInputs() {}
 
   private static TrustedCalls readPatterns(String resourceName) {
@@ -27,7 +36,6 @@ public final class ExpiringInputs {
 
   /** Returns whether a run with an expiry may use a shared instance of {@code type}. */
   public static boolean containsClass(Class<?> type) {
-    return SharedValues.listSupertypes(type).stream()
-        .anyMatch(supertype -> CLASSES.containsAllMembers(supertype.getName()));
+    return IS_EXPIRING_CLASS.get(type);
   }
 }
