@@ -809,7 +809,7 @@ inline takeHolderStep(link) {
 #define getBytes(grant) grants[grant].entryValue
 #endif
 
-/* R16. A dependent that is already revoked stays with the old entry. */
+/* R16. A dependent that is already revoked moves only if the new entry has no guard. */
 inline replaceEntry(oldGrant, newGrant) {
   (getLink(oldGrant) != getLink(newGrant) && isReplaceable(oldGrant) && hasDependents(oldGrant)
 #ifdef WEAKEN_R16_VALIDITY
@@ -841,7 +841,7 @@ inline replaceEntry(oldGrant, newGrant) {
 #endif
   for (r : 0 .. RESULT_COUNT - 1) {
     if
-    :: isLive(r) && dependsOn(r, oldGrant) ->
+    :: (isLive(r) || !grants[newGrant].entryHasGuard) && dependsOn(r, oldGrant) ->
       results[r].edges = (results[r].edges & ~(1 << oldGrant)) | newEdges
     :: else
     fi

@@ -112,6 +112,11 @@ record Profile(
     return sliceStepLimit == 2 || sliceStepLimit == 4096;
   }
 
+  /** Returns whether tasks scan the results as if these had many edges (R25). */
+  boolean prefersScans() {
+    return maxQuorumDelayNs % 2 == 0;
+  }
+
   LeaseSettings generateLeaseSettings(Scenario scenario, SeededRandom random) {
     LeaseSettings lease =
         hasMixedLeases ? random.nextElement(scenario.leases) : scenario.leases.getFirst();

@@ -56,6 +56,9 @@ final class ServiceInstance implements Server {
     } else if (cluster.profile.hasNarrowOutages()) {
       manager.setShardCount(32);
     }
+    if (cluster.profile.prefersScans()) {
+      manager.preferScans();
+    }
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(
         settings,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,13 +33,7 @@ class SimulationTest {
   @ParameterizedTest
   @CsvSource({"LONG_LEASE_FAULTS, 1500", "LONG_LEASE_OUTAGES, 400", "DEFAULT_LEASE_OUTAGES, 400"})
   void seedsKeepEveryInvariantWithOtherLeases(Scenario scenario, int seedCount) {
-    Map<Long, String> failuresBySeed = SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed;
-    if (scenario == Scenario.LONG_LEASE_OUTAGES) {
-      assertThat(failuresBySeed.remove(SimulationKnownIssuesTest.LATE_RESULT_SEED))
-          .as("the known issue")
-          .endsWith(SimulationKnownIssuesTest.LATE_RESULT_MESSAGE);
-    }
-    assertThat(failuresBySeed).isEmpty();
+    assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
   }
 
   /** Each of these seeds has violated liveness, survival or a memory budget. */

@@ -129,6 +129,11 @@ public final class CacheManager extends Manager {
     shardOutages.minLapseEntryCount = entryCount;
   }
 
+  /** Makes every suspension and revocation scan the results (R25). Simulations call it. */
+  public void preferScans() {
+    holder.scanCostFactor = 0;
+  }
+
   /** Sets the store's number of shards, which tells a wide outage from a narrow one (R23). */
   public void setShardCount(int shardCount) {
     shardOutages.shardCount = shardCount;
@@ -176,6 +181,9 @@ public final class CacheManager extends Manager {
   public boolean awaitRenewal(CallKey key, Consumer<@Nullable CachedResponse> listener) {
     restartLeases();
     CachedResponse result = grantor.results.find(key);
+    if (result != null) {
+      runStep(() -> holder.suspensions.checkResult(result.slot)); // R25: those in use go first.
+    }
     return result != null
         && !hasFailed()
         && renewalWaiters.tryAddResult(result, restartedNs, listener);
@@ -295,7 +303,7 @@ public final class CacheManager extends Manager {
                 ? 0
                 : Math.clamp(readSet.runCount, 1, Integer.MAX_VALUE));
     for (CachedResponse entry : readSet.entries) {
-      holder.edges.add(result.slot, entry.slot);
+      holder.edges.add(result.slot, entry);
     }
     return result;
   }
@@ -471,7 +479,10 @@ public final class CacheManager extends Manager {
   void updateLeaseLimits(long nowNs) {
     Arrays.fill(minDeadlinesNs, Long.MAX_VALUE);
     Arrays.fill(minRounds, Long.MAX_VALUE);
-    shardOutageDistance = Frame.ShardOutage.NONE;
+    // R23: the end of an outage must not overtake the resumptions that precede it.
+    if (!holder.suspensions.hasPendingChecks()) {
+      shardOutageDistance = Frame.ShardOutage.NONE;
+    }
     for (HolderLink link : holder.links.values()) {
       if (!link.isNarrowlyAffected()) {
         shardOutageDistance = Math.min(shardOutageDistance, link.getShardOutageDistance(nowNs));

@@ -49,6 +49,12 @@ sealed class CallRecord permits CachedResponse {
     return new CallKey(endpoint, argument);
   }
 
+  /** R25: returns a hash of the endpoint, as one bit of {@link Grantor#SUMMARY}. */
+  final int getEndpointBit() {
+    int bitIndex = Math.floorMod(endpoint.hashCode(), Integer.SIZE - Grantor.HEIGHT_BIT_COUNT);
+    return 1 << (Grantor.HEIGHT_BIT_COUNT + bitIndex);
+  }
+
   byte[] body() {
     return NO_BYTES;
   }

@@ -73,10 +73,10 @@ public final class Diagnostics {
     for (int edge = manager.grantor.results.get(result.slot, Grantor.FIRST_EDGE);
         edge != NONE;
         edge = holder.edges.get(edge, EdgeTable.NEXT_OF_RESULT)) {
-      if (holder.edges.isDetached(edge)) {
+      int entry = holder.edges.findEntry(edge);
+      if (entry == NONE) {
         continue;
       }
-      int entry = holder.edges.get(edge, EdgeTable.ENTRY);
       if (!AggregateGrants.isGuard(holder.entries.getHandle(entry).getKey().getEndpoint())) {
         entries.add(entry);
       }

@@ -9,9 +9,12 @@ import dev.pulsecache.protocol.table.ShrinkingRecordTable;
  * <p>An edge is always in its result's singly linked list. It is also in its entry's doubly linked
  * list of dependents until the entry revokes the result. It then moves to the result's list of
  * waiting edges, so that freeing a result visits only the entries that wait for it.
+ *
+ * <p>An edge names the list and not the entry, so two entries can exchange their dependents in
+ * constant time. The ids of the lists are a permutation of the entries' slots.
  */
 final class EdgeTable extends ShrinkingRecordTable {
-  static final int ENTRY = 0;
+  private static final int LIST = 0;
   static final int RESULT = 1;
   static final int NEXT_OF_RESULT = 2;
   private static final int PREVIOUS = 3;
@@ -38,12 +41,14 @@ final class EdgeTable extends ShrinkingRecordTable {
     budget.addTable(this);
   }
 
-  void add(int result, int entry) {
+  void add(int result, CachedResponse entry) {
     int edge = allocate();
     set(edge, RESULT, result);
     set(edge, NEXT_OF_RESULT, results.get(result, Grantor.FIRST_EDGE));
     results.set(result, Grantor.FIRST_EDGE, edge);
-    attach(edge, entry);
+    attach(edge, entry.slot);
+    results.set(
+        result, Grantor.SUMMARY, results.get(result, Grantor.SUMMARY) | entry.getEndpointBit());
     budget.dependencyBytes += RECORD_BYTES;
   }
 
@@ -52,34 +57,75 @@ final class EdgeTable extends ShrinkingRecordTable {
         && results.get(get(edge, RESULT), Grantor.FIRST_EDGE) == edge;
   }
 
+  /** Returns the entry of an attached or waiting edge. */
+  int getEntry(int edge) {
+    return getPermutedSlot(get(edge, LIST), Holder.LIST_OWNER);
+  }
+
+  /** Returns the entry of {@code edge}, or {@link #NONE} if it is detached. */
+  int findEntry(int edge) {
+    return isDetached(edge) ? NONE : getEntry(edge);
+  }
+
+  /** The field holds the exclusive or of both slots, so a new record maps to itself. */
+  private int getPermutedSlot(int slot, int field) {
+    return slot ^ entries.get(slot, field);
+  }
+
   void detach(int edge) {
-    edgesByEntry.remove(get(edge, ENTRY), edge);
-    countEdge(edge, -1);
+    int entry = getEntry(edge);
+    edgesByEntry.remove(entry, edge);
+    entries.add(entry, Holder.EDGE_COUNT, -1);
     set(edge, PREVIOUS, DETACHED);
   }
 
-  boolean isDetached(int edge) {
+  private boolean isDetached(int edge) {
     return get(edge, PREVIOUS) == DETACHED;
   }
 
-  /** Makes {@code edge} lead to another entry. */
+  /** Makes {@code edge} lead to another entry of the same endpoint. */
   void move(int edge, int entry) {
     detach(edge);
     attach(edge, entry);
   }
 
-  private void attach(int edge, int entry) {
-    set(edge, ENTRY, entry);
-    edgesByEntry.addFirst(entry, edge);
-    countEdge(edge, 1);
+  void moveToFront(int edge) {
+    move(edge, getEntry(edge));
   }
 
-  private void countEdge(int edge, int delta) {
-    int entry = get(edge, ENTRY);
-    entries.add(entry, Holder.EDGE_COUNT, delta);
-    if (entries.isSuspended(entry)) {
-      results.add(get(edge, RESULT), Grantor.SUSPENDED_EDGE_COUNT, delta);
+  /** Like {@link #move} for every edge of {@code source}, in the time of the shorter list. */
+  void moveAll(int source, int target) {
+    if (entries.get(source, Holder.EDGE_COUNT) > entries.get(target, Holder.EDGE_COUNT)) {
+      swapLists(source, target);
     }
+    while (!edgesByEntry.isEmpty(source)) {
+      move(edgesByEntry.getFirst(source), target);
+    }
+  }
+
+  private void swapLists(int entry, int other) {
+    int list = getPermutedSlot(entry, Holder.LIST);
+    int firstEdge = edgesByEntry.getFirst(entry);
+    int edgeCount = entries.get(entry, Holder.EDGE_COUNT);
+    setList(
+        entry,
+        getPermutedSlot(other, Holder.LIST),
+        edgesByEntry.getFirst(other),
+        entries.get(other, Holder.EDGE_COUNT));
+    setList(other, list, firstEdge, edgeCount);
+  }
+
+  private void setList(int entry, int list, int firstEdge, int edgeCount) {
+    entries.set(entry, Holder.LIST, entry ^ list);
+    entries.set(list, Holder.LIST_OWNER, entry ^ list);
+    entries.set(entry, Holder.FIRST_EDGE, firstEdge);
+    entries.set(entry, Holder.EDGE_COUNT, edgeCount);
+  }
+
+  private void attach(int edge, int entry) {
+    set(edge, LIST, getPermutedSlot(entry, Holder.LIST));
+    edgesByEntry.addFirst(entry, edge);
+    entries.add(entry, Holder.EDGE_COUNT, 1);
   }
 
   /** Adds a detached edge to its result's waiting edges. */
@@ -93,9 +139,8 @@ final class EdgeTable extends ShrinkingRecordTable {
   int removeFirst(int result) {
     int edge = results.get(result, Grantor.FIRST_EDGE);
     results.set(result, Grantor.FIRST_EDGE, get(edge, NEXT_OF_RESULT));
-    int entry = NONE;
-    if (!isDetached(edge)) {
-      entry = get(edge, ENTRY);
+    int entry = findEntry(edge);
+    if (entry != NONE) {
       detach(edge);
     }
     free(edge);

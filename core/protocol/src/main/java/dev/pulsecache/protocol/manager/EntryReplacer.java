@@ -50,6 +50,7 @@ final class EntryReplacer {
     long addedEdgeCount =
         (long) holder.entries.get(old.slot, Holder.EDGE_COUNT) * response.guards.length;
     return holder.hasContent(old.slot, response)
+        && response.endpoint.equals(old.endpoint)
         && response.height <= old.height
         && Expiry.isNoEarlier(response.expiry, old.expiry)
         && manager.budget.hasDependencyCapacity(addedEdgeCount * EdgeTable.RECORD_BYTES);
@@ -61,18 +62,30 @@ final class EntryReplacer {
         && Arrays.stream(response.guards).allMatch(guard -> lease.coversAllLimits(guard.height));
   }
 
-  /** A dependent that is already revoked stays with the old entry, which waits for it (R3). */
+  /**
+   * A dependent that is already revoked cannot gain edges to guards. It then stays with the old
+   * entry, which waits for it (R3).
+   */
   private void moveDependents(int entry, CachedResponse response) {
+    if (holder.entries.isSuspended(entry)) {
+      // Audits at every level learn from the suspension that the value may have differed.
+      if (holder.getLink(entry).isSuspending()) {
+        holder.visitLiveDependents(entry, holder.suspensions::suspendDependent);
+      }
+      holder.suspensions.unblockDependents(entry);
+    }
+    if (response.guards.length == 0) {
+      holder.edges.moveAll(entry, response.slot);
+    }
     holder.visitLiveDependents(
         entry,
         edge -> {
           int result = holder.edges.get(edge, EdgeTable.RESULT);
           holder.edges.move(edge, response.slot);
           for (CachedResponse guard : response.guards) {
-            holder.edges.add(result, guard.slot);
+            holder.edges.add(result, guard);
           }
           manager.grantor.countAddedEdges(result, response.guards.length);
-          manager.grantor.updateSuspension(result);
         });
     holder.migratedEntryCount++;
   }

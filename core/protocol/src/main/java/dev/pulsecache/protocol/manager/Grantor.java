@@ -38,7 +38,9 @@ final class Grantor implements ResponseTable.Owner {
   private static final long MIN_TIMEOUT_NS = 50_000_000;
 
   // Fields of a result.
-  private static final int HEIGHT = 1;
+  /** The height in the low bits, and above them the endpoint bits of all consumed entries. */
+  static final int SUMMARY = 1;
+
   private static final int FIRST_GRANT = 2;
   static final int FIRST_EDGE = 3;
   static final int FIRST_WAITING_EDGE = 4;
@@ -47,10 +49,13 @@ final class Grantor implements ResponseTable.Owner {
   /** The results that become unservable with this one, itself included. It affects only cost. */
   private static final int FAN_OUT = 6;
 
-  /** The attached edges that lead to a suspended entry (R20). */
-  static final int SUSPENDED_EDGE_COUNT = 7;
+  /** The edge that blocks a suspended result, or the complement of the last one (R25). */
+  static final int BLOCKING_EDGE = 7;
 
   private static final int WIDTH = 8;
+
+  static final int HEIGHT_BIT_COUNT = 5;
+  private static final int HEIGHT_MASK = (1 << HEIGHT_BIT_COUNT) - 1;
 
   private static final int MAX_AWAITED_HOLDER_COUNT = 16;
 
@@ -149,15 +154,24 @@ final class Grantor implements ResponseTable.Owner {
 
   private int allocateResult(CallKey key, int height, int edgeCount) {
     int slot = results.allocate();
-    results.set(slot, HEIGHT, height);
+    results.set(slot, SUMMARY, height);
     results.set(slot, FIRST_GRANT, NONE);
     results.set(slot, FIRST_EDGE, NONE);
     results.set(slot, FIRST_WAITING_EDGE, NONE);
-    results.set(slot, SUSPENDED_EDGE_COUNT, 0);
+    results.set(slot, BLOCKING_EDGE, NONE);
     results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
     results.set(slot, FAN_OUT, 0);
     results.transitionTo(slot, VALID);
     return slot;
+  }
+
+  private int getHeight(int result) {
+    return results.get(result, SUMMARY) & HEIGHT_MASK;
+  }
+
+  /** Returns a superset of the {@link CallRecord#getEndpointBit} of the result's entries. */
+  int getEndpointMask(int result) {
+    return results.get(result, SUMMARY) & ~HEIGHT_MASK;
   }
 
   private void countAtGuards(CachedResponse[] guards, int resultCount) {
@@ -202,7 +216,7 @@ final class Grantor implements ResponseTable.Owner {
     grants.set(grant, GrantTable.RESULT, result);
     grantsByResult.addFirst(result, grant);
     if (isRevoking(result)) {
-      invalidateGrant(grant, results.get(result, HEIGHT));
+      invalidateGrant(grant, getHeight(result));
     }
   }
 
@@ -251,7 +265,7 @@ final class Grantor implements ResponseTable.Owner {
     }
     results.transitionTo(result, REVOKING);
     revokingResultCount++;
-    int height = results.get(result, HEIGHT);
+    int height = getHeight(result);
     for (int grant = grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
@@ -259,18 +273,18 @@ final class Grantor implements ResponseTable.Owner {
     }
   }
 
-  /** R20: suspends or resumes a live result and its grants, as its edges require. */
-  void updateSuspension(int result) {
-    boolean isSuspended = results.get(result, SUSPENDED_EDGE_COUNT) > 0;
-    if (!isLive(result)
-        || !results.setSuspended(result, StampedTable.SUSPENDED_BY_INPUT, isSuspended)) {
-      return;
+  /** R20: suspends or resumes a live result and its grants. Returns whether that is a change. */
+  boolean setSuspended(int result, boolean isSuspended) {
+    if (results.isSuspended(result) == isSuspended) {
+      return false;
     }
+    results.setSuspended(result, StampedTable.SUSPENDED_BY_INPUT, isSuspended);
     for (int grant = grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
       getLink(grant).enqueueSuspension(grants.getId(grant), isSuspended);
     }
+    return true;
   }
 
   /** Returns a task that revokes every result whose key matches {@code filter}. */
@@ -347,7 +361,7 @@ final class Grantor implements ResponseTable.Owner {
     if (isRevoking(result)) {
       revokingResultCount--;
       markDead(result);
-    } else if (results.get(result, HEIGHT) == 0 || !results.getRecord(result).isStored) {
+    } else if (getHeight(result) == 0 || !results.getRecord(result).isStored) {
       revoke(result); // It has neither a holder nor a body to answer from.
     }
   }

@@ -11,7 +11,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Revocation;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.table.RecordList;
+import dev.pulsecache.protocol.work.WorkQueue;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -33,22 +33,34 @@ final class Holder implements ResponseTable.Owner {
   private static final int ROUTING_HASH = 6;
   static final int EDGE_COUNT = 8;
 
-  /** For statistics: the results that have become unservable with this entry. */
-  private static final int FAN_OUT = 9;
+  // These two belong to the slot, and outlast its records (see EdgeTable).
+  static final int LIST = 9;
+  static final int LIST_OWNER = 10;
 
-  private static final int WIDTH = 10;
+  /** For statistics: the results that have become unservable with this entry. */
+  private static final int FAN_OUT = 11;
+
+  private static final int WIDTH = 12;
+
+  /** A scan clears an array with an element per entry, at this many elements per step. */
+  private static final int INDEXED_ENTRIES_PER_STEP = 64;
 
   final ResponseTable<EntryState> entries;
   final EdgeTable edges;
   final AggregateGrants guards;
   final EntryReplacer replacer;
+  final Suspensions suspensions;
+  final Grantor grantor;
+  final WorkQueue work;
 
   /** Open links, and closed links that still have entries. */
   final Int2ObjectMap<HolderLink> links = new Int2ObjectLinkedOpenHashMap<>();
 
   long migratedEntryCount;
 
-  private final Grantor grantor;
+  /** The cost of scanning a result, in followed edges (R25). */
+  int scanCostFactor = 2;
+
   private final IntArrayList deadEntries = new IntArrayList();
 
   Holder(CacheManager manager) {
@@ -58,6 +70,8 @@ final class Holder implements ResponseTable.Owner {
         new ResponseTable<>(
             WIDTH, ResponseTable.ENTRY_OVERHEAD_BYTES, this, manager, EntryState.values());
     this.edges = new EdgeTable(entries, grantor.results, manager.budget);
+    this.work = manager.work;
+    this.suspensions = new Suspensions(manager, entries, edges);
     this.replacer = new EntryReplacer(manager, this);
   }
 
@@ -103,29 +117,21 @@ final class Holder implements ResponseTable.Owner {
     setGrant(entry, link, grantId);
 
     entries.getHandle(entry).deadlinesNs = link.lease.deadlines.timesNs;
-    setSuspended(entry, StampedTable.SUSPENDED_BY_LINK, false);
+    suspensions.setFlag(entry, StampedTable.SUSPENDED_BY_LINK, false);
     migratedEntryCount++;
   }
 
-  /**
-   * R20: sets or clears a suspension flag of {@code entry}, and suspends or resumes its dependents.
-   * This is one step, because an edge may be freed or moved between slices. Guards keep it short.
-   */
-  void setSuspended(int entry, int flag, boolean isSet) {
-    if (entries.setSuspended(entry, flag, isSet)) {
-      RecordList dependents = edges.edgesByEntry;
-      for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
-        int result = edges.get(edge, EdgeTable.RESULT);
-        grantor.results.add(result, Grantor.SUSPENDED_EDGE_COUNT, isSet ? 1 : -1);
-        grantor.updateSuspension(result);
-      }
-    }
+  /** R25: returns whether scanning all results probably costs less than following these edges. */
+  boolean prefersScan(long edgeCount) {
+    long scanStepCount =
+        (long) grantor.results.getSlotLimit() + entries.getSlotLimit() / INDEXED_ENTRIES_PER_STEP;
+    return edgeCount > scanCostFactor * scanStepCount;
   }
 
   /** Removes the dependency of a live result that no longer needs it (R16). */
   void detachDependent(int edge) {
+    var _ = suspensions.tryUnblock(edge);
     edges.detach(edge);
-    grantor.updateSuspension(edges.get(edge, EdgeTable.RESULT));
   }
 
   /** Passes each edge from a result that is not revoked to {@code visitor}, which may detach it. */
@@ -150,12 +156,9 @@ final class Holder implements ResponseTable.Owner {
     return entries.getLong(entry, GRANT_ID);
   }
 
-  /** Revokes one dependent of {@code entry}. Returns false if it has none left. */
-  boolean revokeNextDependent(int entry, Revocation revocation) {
-    int edge = edges.edgesByEntry.getFirst(entry);
-    if (edge == NONE) {
-      return false;
-    }
+  /** Revokes the result of {@code edge}, and detaches the edge from its invalid entry. */
+  void revokeDependent(int edge, Revocation revocation) {
+    int entry = edges.getEntry(edge);
     int result = edges.get(edge, EdgeTable.RESULT);
     edges.detach(edge);
     grantor.setRevocation(result, revocation);
@@ -167,14 +170,13 @@ final class Holder implements ResponseTable.Owner {
     } else {
       entries.add(entry, FAN_OUT, grantor.takeFanOut(result));
     }
-    return true;
   }
 
   void onResultFreed(int result) {
     for (int edge = grantor.results.get(result, Grantor.FIRST_WAITING_EDGE);
         edge != NONE;
         edge = edges.get(edge, EdgeTable.NEXT)) {
-      int entry = edges.get(edge, EdgeTable.ENTRY);
+      int entry = edges.getEntry(edge);
       entries.add(entry, FAN_OUT, grantor.takeFanOut(result));
       entries.add(entry, WAITING_EDGE_COUNT, -1);
       removeIfUnused(entry);

@@ -58,6 +58,7 @@ public final class HolderLink extends ProtocolLink {
 
   private boolean isRetired;
   private boolean hasSuspendedEntries;
+  private int suspensionTaskCount;
   private int resumptionTaskCount;
 
   /** Whether the peer has sent a lease or an answer, unlike a store follower or a dead process. */
@@ -472,6 +473,15 @@ public final class HolderLink extends ProtocolLink {
 
   private void scheduleSuspension(long[] grantIds, int flag, boolean isSet) {
     tasks.addAfterEarlierTasks(new SuspensionTask(holder, this, grantIds, flag, isSet));
+    if (isSet) {
+      suspensionTaskCount++;
+      tasks.runAfterEarlierTasks(() -> suspensionTaskCount--);
+    }
+  }
+
+  /** R25: returns whether a suspended entry of this link may have dependents that are not yet. */
+  boolean isSuspending() {
+    return suspensionTaskCount > 0;
   }
 
   /**

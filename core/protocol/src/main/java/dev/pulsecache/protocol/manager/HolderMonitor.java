@@ -116,6 +116,11 @@ final class HolderMonitor {
     if (zone != null) {
       zone.recordRoundTrip(link, nowNs - pingSentNs, nowNs);
     }
+    // A long round trip may be that of a stall. A ping at the next tick could meet another, and a
+    // series of stalls would then cost a fast holder its grants.
+    if (domain.isSuspect(nowNs)) {
+      pingIfDue(nowNs);
+    }
   }
 
   void tick(long nowNs) {

@@ -31,6 +31,11 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
 
   private static final int DEFAULT_SLICE_STEPS = 4096;
 
+  /** About the duration of a step that misses the processor's cache. */
+  private static final int STEP_NS = 100;
+
+  private static final int MAX_EXTRA_SLICE_STEPS = 200_000;
+
   /** Reclamation and eviction touch objects, so their steps cost more than revocation steps. */
   private static final int CLEANUP_STEP_COST = 16;
 
@@ -64,6 +69,9 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   private long nextScanNs = Long.MIN_VALUE;
   private long lastRound;
   private int nextLinkId;
+
+  /** When the last slice ended, if it left tasks for which leases or reads may wait. */
+  private long backlogStartNs = Long.MAX_VALUE;
 
   /** Bookkeeping requested since the last slice. */
   private long allocatedBytes;
@@ -178,9 +186,22 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   /** Called when a holder asks for a lease on a link that had none. */
   void onLeaseRequested() {}
 
-  /** Calls {@link #runPendingWork(int)} with a slice of a few hundred microseconds. */
+  /**
+   * Calls {@link #runPendingWork(int)} with a slice of a few hundred microseconds. Tasks that hold
+   * back a lease get about as much time as the caller has spent since the last slice. A lapse makes
+   * every read miss, which lengthens the caller's iterations, so a fixed slice would prolong it.
+   */
   public final boolean runPendingWork() {
-    return runPendingWork(DEFAULT_SLICE_STEPS);
+    long extraStepCount =
+        backlogStartNs == Long.MAX_VALUE ? 0 : (clock.getMonotonicNs() - backlogStartNs) / STEP_NS;
+    boolean hasMoreWork =
+        !hasFailed
+            && callStep(
+                () ->
+                    runSlice(
+                        DEFAULT_SLICE_STEPS, Math.clamp(extraStepCount, 0, MAX_EXTRA_SLICE_STEPS)));
+    backlogStartNs = work.hasForegroundTasks() ? clock.getMonotonicNs() : Long.MAX_VALUE;
+    return hasMoreWork;
   }
 
   /**
@@ -190,11 +211,11 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
    * @return whether work remains, in which case the caller polls its sockets and calls again
    */
   public final boolean runPendingWork(int stepLimit) {
-    return !hasFailed && callStep(() -> runSlice(stepLimit));
+    return !hasFailed && callStep(() -> runSlice(stepLimit, 0));
   }
 
-  private boolean runSlice(int stepLimit) {
-    work.runSlice(stepLimit);
+  private boolean runSlice(int stepLimit, int extraStepCount) {
+    work.runSlice(stepLimit, extraStepCount);
     // Cleanup must outpace allocation, however many responses one batch of calls saves.
     int cleanupSteps =
         Math.ceilDiv(stepLimit, CLEANUP_STEP_COST)

@@ -17,7 +17,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   // handle, the headers and padding of its arrays, and its share of the indexes.
   static final int KEY_OVERHEAD_BYTES = 112;
   static final int RESULT_OVERHEAD_BYTES = 176;
-  static final int ENTRY_OVERHEAD_BYTES = 208;
+  static final int ENTRY_OVERHEAD_BYTES = 216;
 
   /** The protocol role whose records a table holds. */
   interface Owner {

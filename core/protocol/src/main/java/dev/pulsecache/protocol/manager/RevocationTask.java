@@ -8,7 +8,7 @@ import dev.pulsecache.protocol.work.WorkQueue;
 import java.util.List;
 
 /** Revokes, in slices, every result that depends on some grants of one link (R2, R9). */
-final class RevocationTask implements WorkQueue.Task {
+final class RevocationTask extends EntryTask {
   /** What becomes of the entries themselves. */
   enum Mode {
     /** They become invalid and are acknowledged. */
@@ -19,64 +19,79 @@ final class RevocationTask implements WorkQueue.Task {
     RELEASE_RESPONSES
   }
 
-  private final Holder holder;
-  private final HolderLink link;
-  private final long[] grantIds;
   private final Mode mode;
   private final List<Revocation> revocations;
-  private int nextIndex;
+  private final WorkQueue.Priority priority;
 
   RevocationTask(
       Holder holder, HolderLink link, long[] grantIds, Mode mode, List<Revocation> revocations) {
-    this.holder = holder;
-    this.link = link;
-    this.grantIds = grantIds;
+    super(holder, link, grantIds);
     this.mode = mode;
     this.revocations = revocations;
+    this.priority = mode == Mode.INVALIDATE ? WorkQueue.Priority.URGENT : WorkQueue.Priority.NORMAL;
+  }
+
+  /** Creates the task that detaches the edges of {@code scan}, whose dependents are all revoked. */
+  private RevocationTask(RevocationTask scan) {
+    super(scan);
+    this.mode = scan.mode;
+    this.revocations = scan.revocations;
+    this.priority = WorkQueue.Priority.BACKGROUND;
   }
 
   @Override
-  public boolean isUrgent() {
-    return mode == Mode.INVALIDATE;
+  public WorkQueue.Priority getPriority() {
+    return priority;
   }
 
   @Override
-  public int run(int stepLimit) {
-    int stepCount = 0;
-    while (stepCount < stepLimit && nextIndex < grantIds.length) {
-      stepCount += processGrant(grantIds[nextIndex], stepLimit - stepCount);
-    }
-    return stepCount;
-  }
-
-  /** Returns the steps taken, and advances to the next grant if this one has no dependents left. */
-  private int processGrant(long grantId, int stepLimit) {
-    // The lookup is repeated in every slice, because the entry may be removed in between.
-    int entry = link.entriesByGrantId.get(grantId);
-    var state = entry == NONE ? DEAD : holder.entries.getState(entry);
-    if (state == DEAD) {
-      if (mode == Mode.INVALIDATE) {
-        link.enqueueAck(grantId, 0);
-      }
-      nextIndex++;
-      return 1;
-    }
-    boolean needsAck = mode == Mode.INVALIDATE || holder.isAnswerAwaited(entry);
-    holder.entries.transitionTo(entry, needsAck ? EntryState.INVALIDATED : EntryState.RELEASING);
-    if (mode == Mode.RELEASE_RESPONSES
-        && !needsAck
-        && AggregateGrants.isGuard(holder.entries.getHandle(entry).endpoint)) {
-      nextIndex++;
-      return 1;
-    }
-    // Another task may have started on this entry. Leases wait for this one, so it continues too.
-    for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {
-      if (!holder.revokeNextDependent(entry, revocations.get(nextIndex).toDependent())) {
+  void markEntry(long grantId, int entry) {
+    if (entry != NONE && holder.entries.getState(entry) != DEAD) {
+      boolean needsAck = mode == Mode.INVALIDATE || holder.isAnswerAwaited(entry);
+      holder.entries.transitionTo(entry, needsAck ? EntryState.INVALIDATED : EntryState.RELEASING);
+      if (affectsDependents(entry)) {
         holder.removeIfUnused(entry);
-        nextIndex++;
-        return stepCount;
       }
+    } else if (mode == Mode.INVALIDATE) {
+      link.enqueueAck(grantId, 0);
     }
-    return stepLimit;
+  }
+
+  @Override
+  boolean affectsDependents(int entry) {
+    return mode != Mode.RELEASE_RESPONSES
+        || holder.isAnswerAwaited(entry)
+        || !AggregateGrants.isGuard(holder.entries.getHandle(entry).endpoint);
+  }
+
+  @Override
+  boolean needsVisit(int result) {
+    return true;
+  }
+
+  @Override
+  void visitEdge(int edge, int grantIndex) {
+    holder.revokeDependent(edge, revocations.get(grantIndex).toDependent());
+  }
+
+  /** Only the acknowledgements need the remaining edges, so no lease waits for them. */
+  @Override
+  void finishScan() {
+    holder.work.add(new RevocationTask(this));
+  }
+
+  /** Another task may have started on this entry. Leases wait for this one, so it continues too. */
+  @Override
+  int followEdges(int entry, int grantIndex, int stepLimit) {
+    Revocation revocation = revocations.get(grantIndex).toDependent();
+    int stepCount = 0;
+    for (; !holder.edges.edgesByEntry.isEmpty(entry); stepCount++) {
+      if (stepCount == stepLimit) {
+        return NONE;
+      }
+      holder.revokeDependent(holder.edges.edgesByEntry.getFirst(entry), revocation);
+    }
+    holder.removeIfUnused(entry);
+    return stepCount;
   }
 }

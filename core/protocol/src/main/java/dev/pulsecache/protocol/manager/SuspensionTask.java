@@ -2,36 +2,22 @@ package dev.pulsecache.protocol.manager;
 
 import static dev.pulsecache.protocol.table.RecordTable.NONE;
 
-import dev.pulsecache.protocol.work.WorkQueue;
-
-/** R20: sets or clears, in slices, one suspension flag of some entries of one link. */
-final class SuspensionTask implements WorkQueue.Task {
-  private final Holder holder;
-  private final HolderLink link;
-  private final long[] grantIds;
+/** R20: sets or clears one suspension flag of some entries of one link. */
+final class SuspensionTask extends EntryTask {
   private final int flag;
   private final boolean isSet;
-  private int nextIndex;
 
   SuspensionTask(Holder holder, HolderLink link, long[] grantIds, int flag, boolean isSet) {
-    this.holder = holder;
-    this.link = link;
-    this.grantIds = grantIds;
+    super(holder, link, grantIds);
     this.flag = flag;
     this.isSet = isSet;
   }
 
   @Override
-  public int run(int stepLimit) {
-    int stepCount = 0;
-    for (; stepCount < stepLimit && nextIndex < grantIds.length; stepCount++) {
-      int entry = link.entriesByGrantId.get(grantIds[nextIndex++]);
-      if (entry != NONE && !isExempt(entry)) {
-        holder.setSuspended(entry, flag, isSet);
-        stepCount += holder.entries.get(entry, Holder.EDGE_COUNT);
-      }
+  void markEntry(long grantId, int entry) {
+    if (entry != NONE && !isExempt(entry)) {
+      holder.suspensions.setFlag(entry, flag, isSet);
     }
-    return Math.min(stepCount, stepLimit);
   }
 
   /**
@@ -41,5 +27,28 @@ final class SuspensionTask implements WorkQueue.Task {
   private boolean isExempt(int entry) {
     return flag == StampedTable.SUSPENDED_BY_LINK
         && AggregateGrants.isGuard(holder.entries.getHandle(entry).endpoint);
+  }
+
+  /** {@link Suspensions} resumes the dependents, so that no lease waits for that. */
+  @Override
+  boolean affectsDependents(int entry) {
+    return isSet && holder.entries.isSuspended(entry);
+  }
+
+  @Override
+  boolean needsVisit(int result) {
+    return !holder.grantor.results.isSuspended(result);
+  }
+
+  @Override
+  void visitEdge(int edge, int grantIndex) {
+    holder.suspensions.suspendDependent(edge);
+  }
+
+  /** This is one step, because an edge may be freed or moved between slices. */
+  @Override
+  int followEdges(int entry, int grantIndex, int stepLimit) {
+    holder.visitLiveDependents(entry, holder.suspensions::suspendDependent);
+    return holder.entries.get(entry, Holder.EDGE_COUNT);
   }
 }

@@ -95,8 +95,18 @@ public final class TableInvariants {
           entry);
       RecordList dependents = holder.edges.edgesByEntry;
       int edgeCount = 0;
+      boolean mayBlock = holder.entries.isSuspended(entry);
       for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
-        check(holder.edges.get(edge, EdgeTable.ENTRY) == entry, "an edge names its entry", edge);
+        int result = holder.edges.get(edge, EdgeTable.RESULT);
+        boolean isBlocking = grantor.results.get(result, Grantor.BLOCKING_EDGE) == edge;
+        check(mayBlock || !isBlocking, "blocking edges come first at a suspended entry", edge);
+        mayBlock = isBlocking;
+        check(
+            (grantor.getEndpointMask(result) & holder.entries.getRecord(entry).getEndpointBit())
+                != 0,
+            "a result has the endpoint bit of each entry",
+            edge);
+        check(holder.edges.getEntry(edge) == entry, "an edge names its entry", edge);
         edgeCount++;
       }
       checkCount("edges of an entry", holder.entries.get(entry, Holder.EDGE_COUNT), edgeCount);
@@ -117,23 +127,28 @@ public final class TableInvariants {
       if (!grantor.isLive(result)) {
         continue;
       }
-      int edgeCount = 0;
+      boolean hasSuspendedEntry = false;
+      boolean isBlocked = false;
       for (int edge = grantor.results.get(result, Grantor.FIRST_EDGE);
           edge != NONE;
           edge = holder.edges.get(edge, EdgeTable.NEXT_OF_RESULT)) {
-        if (!holder.edges.isDetached(edge)
-            && holder.entries.isSuspended(holder.edges.get(edge, EdgeTable.ENTRY))) {
-          edgeCount++;
+        int entry = holder.edges.findEntry(edge);
+        if (entry != NONE && holder.entries.isSuspended(entry)) {
+          hasSuspendedEntry |= !holder.getLink(entry).isSuspending();
+          isBlocked |= grantor.results.get(result, Grantor.BLOCKING_EDGE) == edge;
         }
       }
-      checkCount(
-          "suspended edges of a result",
-          grantor.results.get(result, Grantor.SUSPENDED_EDGE_COUNT),
-          edgeCount);
-      check(
-          grantor.results.isSuspended(result) == (edgeCount > 0),
-          "a result is suspended exactly if an input is",
-          result);
+      if (grantor.results.isSuspended(result)) {
+        check(
+            isBlocked || holder.suspensions.hasPendingChecks(),
+            "a suspended result is blocked or awaits its check",
+            result);
+      } else {
+        check(
+            !hasSuspendedEntry,
+            "a result is suspended with its input, once that task has finished",
+            result);
+      }
     }
   }
 
@@ -145,7 +160,7 @@ public final class TableInvariants {
               ? grantor.results.get(result, Grantor.FIRST_WAITING_EDGE)
               : NONE;
       for (; edge != NONE; edge = holder.edges.get(edge, EdgeTable.NEXT)) {
-        countsByEntry.addTo(holder.edges.get(edge, EdgeTable.ENTRY), 1);
+        countsByEntry.addTo(holder.edges.getEntry(edge), 1);
       }
     }
     return countsByEntry;

@@ -28,8 +28,8 @@ public final class TaskSequence {
     }
 
     @Override
-    public boolean isUrgent() {
-      return task.isUrgent();
+    public WorkQueue.Priority getPriority() {
+      return task.getPriority();
     }
 
     @Override

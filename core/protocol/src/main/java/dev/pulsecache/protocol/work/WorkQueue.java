@@ -7,29 +7,47 @@ import java.util.function.IntConsumer;
  * Work that is done in slices. Tasks take turns, so a large fan-out does not delay a small one, and
  * the next level starts on the first slice while this one continues.
  *
- * <p>Urgent tasks take turns only with each other, and have their own steps in every slice. Any
- * task may be overtaken between two steps, so a required order needs a {@link TaskSequence}.
+ * <p>Tasks take turns only with those of their priority, which has its own steps in every slice.
+ * Any task may be overtaken between two steps, so a required order needs a {@link TaskSequence}.
  */
 public final class WorkQueue {
+  public enum Priority {
+    /** A write waits for the task. */
+    URGENT,
+    NORMAL,
+    /** No lease and no read waits for the task, so it gets no extra steps. */
+    BACKGROUND
+  }
+
   public interface Task {
     /** Returns the steps taken. A task that takes fewer than {@code stepLimit} is finished. */
     int run(int stepLimit);
 
-    /** Returns whether a write waits for the task. */
-    default boolean isUrgent() {
-      return false;
+    default Priority getPriority() {
+      return Priority.NORMAL;
     }
   }
 
   private final ArrayDeque<Task> urgentTasks = new ArrayDeque<>();
-  private final ArrayDeque<Task> otherTasks = new ArrayDeque<>();
+  private final ArrayDeque<Task> normalTasks = new ArrayDeque<>();
+  private final ArrayDeque<Task> backgroundTasks = new ArrayDeque<>();
 
   public boolean isEmpty() {
-    return urgentTasks.isEmpty() && otherTasks.isEmpty();
+    return !hasForegroundTasks() && backgroundTasks.isEmpty();
+  }
+
+  public boolean hasForegroundTasks() {
+    return !urgentTasks.isEmpty() || !normalTasks.isEmpty();
   }
 
   public void add(Task task) {
-    (task.isUrgent() ? urgentTasks : otherTasks).add(task);
+    ArrayDeque<Task> tasks =
+        switch (task.getPriority()) {
+          case URGENT -> urgentTasks;
+          case NORMAL -> normalTasks;
+          case BACKGROUND -> backgroundTasks;
+        };
+    tasks.add(task);
   }
 
   /**
@@ -70,8 +88,14 @@ public final class WorkQueue {
   }
 
   public void runSlice(int stepLimit) {
-    runTasks(urgentTasks, stepLimit);
-    runTasks(otherTasks, stepLimit);
+    runSlice(stepLimit, 0);
+  }
+
+  /** Gives each foreground priority {@code extraStepCount} steps beyond {@code stepLimit}. */
+  public void runSlice(int stepLimit, int extraStepCount) {
+    runTasks(urgentTasks, stepLimit + extraStepCount);
+    runTasks(normalTasks, stepLimit + extraStepCount);
+    runTasks(backgroundTasks, stepLimit);
   }
 
   private static void runTasks(ArrayDeque<Task> tasks, int stepLimit) {

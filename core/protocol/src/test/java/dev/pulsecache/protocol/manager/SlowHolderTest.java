@@ -46,6 +46,23 @@ class SlowHolderTest {
   }
 
   @Test
+  void holderThatStallsRepeatedlyKeepsItsGrants() {
+    var entry = (CachedResponse) readRow("never written");
+    for (int stall = 0; stall < 8; stall++) {
+      readRow("written" + stall);
+      connection.toHolder.isPaused = true;
+      chain.beginWrite("written" + stall);
+      for (int step = 0; step < 4; step++) {
+        advance200Ms();
+      }
+      connection.toHolder.isPaused = false;
+      chain.runUntilIdle();
+    }
+
+    assertThat(entry.isValid()).isTrue();
+  }
+
+  @Test
   void slowAnswerBeforeAnIdlePeriodCostsNoGrants() {
     var entry = (CachedResponse) readRow("never written");
     readAndWrite(2);

@@ -94,6 +94,7 @@ class SuspensionTest {
     advanceMs(3000);
 
     connectToLeader(2).installEntry("table", 1, 0, "");
+    manager.runPendingWork();
 
     assertThat(manager.findResult(PAGE)).isNull();
   }
@@ -152,6 +153,8 @@ class SuspensionTest {
     ScriptedLink newLeader = connectToLeader(2);
     assertThat(newLeader.output.frames).hasAtLeastOneElementOfType(Frame.Retire.class);
     newLeader.link.receive(new Frame.Reclaimed(new long[] {5}));
+    manager.runPendingWork();
+
     assertThat(manager.findResult(PAGE)).isNotNull();
   }
 

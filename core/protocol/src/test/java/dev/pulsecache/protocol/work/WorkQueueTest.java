@@ -14,8 +14,8 @@ class WorkQueueTest {
 
   private record UrgentTask(WorkQueue.Task task) implements WorkQueue.Task {
     @Override
-    public boolean isUrgent() {
-      return true;
+    public WorkQueue.Priority getPriority() {
+      return WorkQueue.Priority.URGENT;
     }
 
     @Override
