@@ -4,7 +4,6 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.manager.GrantorLink;
-import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.state.WriteReply;
@@ -56,7 +55,7 @@ final class ClientLink implements LinkListener {
         attachment.protocolLink.receiveClockSample(request);
       }
       if (replica.queueDelay.isQueueing()) {
-        link.send(new Frame.Congestion(request.requestId(), CongestionSource.QUEUE));
+        link.send(new Frame.Congestion(request.requestId(), replica.queueDelay.getSourceId()));
       }
       handleRequest(request);
     } else if (frame instanceof Frame.Ping) {

@@ -23,6 +23,8 @@ final class ConcurrencyLimit {
   /** The time constant with which the statistics decay. */
   private static final double DECAY_NS = 400e6;
 
+  private static final double PEAK_START_DECAY_NS = 10e9;
+
   /** The share of the minimum that each step adds, so that different instances converge. */
   private static final double ADDITIVE_SHARE = 0.0625;
 
@@ -47,6 +49,7 @@ final class ConcurrencyLimit {
 
   // These decay.
   private double startCount;
+  private double peakStartCount;
   private double sampleCount;
   private double reportedCount;
   private double peakDemandCount;
@@ -64,6 +67,11 @@ final class ConcurrencyLimit {
   /** Returns the slots that the endpoint would use without its reserved limit. */
   double getUsedValue() {
     return Math.min(limit, peakDemandCount);
+  }
+
+  /** Returns how many requests start in {@code durationNs} at the highest recent rate. */
+  double estimatePeakStartCount(long durationNs) {
+    return peakStartCount * (double) durationNs / DECAY_NS;
   }
 
   void recordStart() {
@@ -118,6 +126,8 @@ final class ConcurrencyLimit {
     double decay = Math.exp((double) -elapsedNs / DECAY_NS);
     minLimit = newMinLimit;
     reservedLimit = newReservedLimit;
+    peakStartCount =
+        Math.max(startCount, peakStartCount * Math.exp((double) -elapsedNs / PEAK_START_DECAY_NS));
     startCount *= decay;
     sampleCount *= decay;
     reportedCount *= decay;

@@ -17,6 +17,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class EndpointQueue {
   private static final int MAX_WAITING_COUNT = 8192;
 
+  // A queue that grows this many times as fast as requests have recently started has a fixed
+  // capacity. A rise of the latency cannot cause that, only a rise of the arrival rate.
+  private static final double STEEP_SURGE_RATIO = 1.5;
+  private static final int STEEP_SURGE_QUEUE_CAPACITY = 1024;
+
   /** A client that only half-closes looks like one that has left, so it is served in a burst. */
   private static final long MIN_ABANDONED_WAIT_NS = 250_000_000;
 
@@ -28,6 +33,12 @@ public final class EndpointQueue {
 
   /** Raises the minimum of new JVMs, from which a low limit would only take their batching. */
   private static final int WARM_UP_LIMIT_FACTOR = 64;
+
+  /** A request waits for its entry instance's event loop about this many times. */
+  private static final int LOCAL_WAIT_COUNT = 4;
+
+  /** With so few requests running in the cluster, an endpoint's first latency is its usual one. */
+  private static final int MAX_HARMLESS_CLUSTER_COUNT = 256;
 
   private record WaitingRequest(Request request, long arrivalNs, long timeoutNs) {}
 
@@ -110,13 +121,18 @@ public final class EndpointQueue {
     runningCount--;
     if (status == Status.OK) {
       handlerQueue.recordSuccess(latencyNs);
-      target.recordSuccess((double) latencyNs, isReported);
+      target.recordSuccess((double) latencyNs, isReported, mayCauseQueue());
     } else if (status == Status.OUTCOME_UNKNOWN
         && !isReported
         && handlerQueue.recordTimeout(latencyNs, nowNs)) {
       policy.endWarmUp();
       limit.dropToMinimum();
     }
+  }
+
+  /** Returns whether the endpoint's requests in the whole cluster are enough to overload it. */
+  private boolean mayCauseQueue() {
+    return (runningCount + 1L) * controller.getInstanceCount() > MAX_HARMLESS_CLUSTER_COUNT;
   }
 
   void recordFault(long nowNs) {
@@ -128,12 +144,21 @@ public final class EndpointQueue {
     return policy.isRecovering(nowNs) && (double) ageNs > getTargetNs(nowNs);
   }
 
+  /** Returns whether {@code localDelayNs} alone exceeds the target. Refusals can only remove it. */
+  boolean isSubstantialDelay(long localDelayNs) {
+    return (double) (LOCAL_WAIT_COUNT * localDelayNs) > getTargetNs(clock.getMonotonicNs());
+  }
+
   private double getTargetNs(long nowNs) {
     return target.getValueNs(policy.isRecovering(nowNs));
   }
 
-  void releaseSlot(long ageNs, boolean isReported, boolean isFinished, long nowNs) {
-    limit.recordSample((double) ageNs / getTargetNs(nowNs), isReported, isFinished, slotCount--);
+  void releaseSlot(
+      long ageNs, boolean isReported, boolean isFinished, boolean isSample, long nowNs) {
+    if (isSample) {
+      limit.recordSample((double) ageNs / getTargetNs(nowNs), isReported, isFinished, slotCount);
+    }
+    slotCount--;
     lastReleaseNs = nowNs;
     lastSlotDurationNs = ageNs;
   }
@@ -221,10 +246,21 @@ public final class EndpointQueue {
         : waiting.timeoutNs / 2;
   }
 
+  /**
+   * Each waiting request holds a connection of the load balancer. Once it has none left, critical
+   * requests wait in front of it with all others.
+   */
+  private boolean exceedsSurgeCapacity(long longestWaitNs) {
+    return policy.isNewestFirst()
+        && requests.size() > STEEP_SURGE_QUEUE_CAPACITY
+        && requests.size() > STEEP_SURGE_RATIO * limit.estimatePeakStartCount(longestWaitNs);
+  }
+
   private void refuseOverdueRequests(long nowNs) {
     while (!requests.isEmpty()) {
       WaitingRequest oldest = requests.getFirst();
-      if (nowNs - oldest.arrivalNs > getMaxWaitNs(oldest)) {
+      long waitNs = nowNs - oldest.arrivalNs;
+      if (waitNs > getMaxWaitNs(oldest) || exceedsSurgeCapacity(waitNs)) {
         hasRefused = true;
       } else if (!isAbandoned(oldest, nowNs)) {
         return;

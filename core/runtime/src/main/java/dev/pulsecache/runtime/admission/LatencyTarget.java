@@ -26,6 +26,9 @@ final class LatencyTarget {
   /** Less than the time for which a {@link Permit} can hold its slot, or no request were late. */
   private static final double MAX_TARGET_NS = 1.5e9;
 
+  /** Whether every success so far may have been delayed by an overload. */
+  private boolean hasOnlyQueuedSuccesses;
+
   private long successCount;
   private int probeTickCount;
   private DoubleSummaryStatistics probeLatenciesNs = new DoubleSummaryStatistics();
@@ -36,6 +39,9 @@ final class LatencyTarget {
   private double usualLatencyNs = MAX_DELAY_NS;
 
   double getValueNs(boolean isRecovering) {
+    if (hasOnlyQueuedSuccesses && !isRecovering) {
+      return MIN_DELAY_NS;
+    }
     double delayNs = isRecovering ? MAX_DELAY_NS : USUAL_LATENCY_MULTIPLIER * usualLatencyNs;
     return Math.min(MAX_TARGET_NS, minLatencyNs + Math.clamp(delayNs, MIN_DELAY_NS, MAX_DELAY_NS));
   }
@@ -45,7 +51,9 @@ final class LatencyTarget {
     return minLatencyNs + MAX_DELAY_NS > MAX_TARGET_NS;
   }
 
-  void recordSuccess(double latencyNs, boolean isReported) {
+  void recordSuccess(double latencyNs, boolean isReported, boolean mayCauseQueue) {
+    hasOnlyQueuedSuccesses =
+        isReported && mayCauseQueue && (successCount == 0 || hasOnlyQueuedSuccesses);
     if (++successCount == 1) {
       minLatencyNs = isReported ? MAX_DELAY_NS : latencyNs;
     }
@@ -72,6 +80,7 @@ final class LatencyTarget {
       minLatencyNs = probeLatenciesNs.getMin();
       recentLatencyNs = probeLatenciesNs.getAverage();
       usualLatencyNs = recentLatencyNs;
+      hasOnlyQueuedSuccesses = false;
       probeTickCount = 0;
     }
     if (probeTickCount == 0 && probeLatenciesNs.getCount() > 0) {

@@ -17,6 +17,11 @@ public final class Permit {
   private final long startNs;
   private boolean hasSlot = true;
   private boolean isReported;
+
+  /** Whether it has met a queue. Only that can lower the limit. */
+  private boolean isQueued;
+
+  private boolean isCounted;
   private boolean isStalled;
   private boolean isOverdue;
 
@@ -30,18 +35,31 @@ public final class Permit {
 
   /** Records that the request has met congestion at a {@link CongestionSource}. */
   public void recordCongestion(int sourceId) {
-    if (!isReported) {
-      isReported = true;
+    isReported = true;
+    if (CongestionSource.isStall(sourceId)) {
+      isStalled = true;
+      return;
+    }
+    isQueued = true;
+    // An overload may be that of one instance, so it says nothing about the other requests.
+    if (sourceId != CongestionSource.OVERLOAD && !isCounted) {
+      isCounted = true;
       queue.limit.recordReport();
     }
-    isStalled |= CongestionSource.isStall(sourceId);
+  }
+
+  /** Records how long work waits in the entry instance itself. */
+  public void recordLocalDelay(long delayNs) {
+    if (delayNs > 0 && queue.isSubstantialDelay(delayNs)) {
+      recordCongestion(CongestionSource.QUEUE);
+    }
   }
 
   /** Call it once, when the request has its outcome. */
   public void finishRequest(Status status) {
     long nowNs = queue.clock.getMonotonicNs();
     if (status == Status.OVERLOADED) {
-      recordCongestion(CongestionSource.QUEUE);
+      recordCongestion(CongestionSource.OVERLOAD);
     }
     queue.recordOutcome(status, nowNs - startNs, isReported, nowNs);
     if (hasSlot) {
@@ -59,7 +77,7 @@ public final class Permit {
       }
       if (!isReported || (ageNs >= REPORTED_SLOT_TIMEOUT_NS && !queue.hasHandlerQueue(nowNs))) {
         releaseSlot(/* isFinished= */ false, nowNs);
-      } else if (!isOverdue && !isStalled && queue.isOverdue(ageNs, nowNs)) {
+      } else if (!isOverdue && isCounted && !isStalled && queue.isOverdue(ageNs, nowNs)) {
         isOverdue = true;
         queue.limit.addOverdueCount(1);
       }
@@ -72,6 +90,8 @@ public final class Permit {
     if (isOverdue) {
       queue.limit.addOverdueCount(-1);
     }
-    queue.releaseSlot(nowNs - startNs, isReported, isFinished, nowNs);
+    // More slots would only add to the requests that wait for a stall to end.
+    boolean isSample = isFinished || isQueued || !isStalled;
+    queue.releaseSlot(nowNs - startNs, isQueued, isFinished, isSample, nowNs);
   }
 }

@@ -14,6 +14,7 @@ public final class QueueDelayMonitor {
   private static final int MIN_SAMPLE_COUNT = 3;
   private static final long QUEUEING_DELAY_NS = 10_000_000;
 
+  private static final int MEAN_SMOOTHING_DIVISOR = 8;
   private static final long CONGESTION_DELAY_NS = 20_000_000;
 
   /** By criticality rank. */
@@ -36,6 +37,7 @@ public final class QueueDelayMonitor {
   private int sampleCount;
   private long minDelayNs = Long.MAX_VALUE;
   private long standingDelayNs;
+  private long meanDelayNs;
   private long bucketNs;
   private long congestionStartNs;
   private long congestionEndNs = Long.MIN_VALUE;
@@ -50,6 +52,16 @@ public final class QueueDelayMonitor {
   /** Returns whether requests are to be reported to their entry services. */
   public boolean isQueueing() {
     return standingDelayNs > QUEUEING_DELAY_NS || bucketNs > QUEUEING_BUCKET_NS;
+  }
+
+  /** Returns how long work typically waits while the process {@link #isQueueing}, or else 0. */
+  public long getQueueDelayNs() {
+    return isQueueing() ? Math.max(standingDelayNs, meanDelayNs) : 0;
+  }
+
+  /** Returns the {@link CongestionSource} with which to report requests. */
+  public int getSourceId() {
+    return isOverloaded(0) ? CongestionSource.OVERLOAD : CongestionSource.QUEUE;
   }
 
   public boolean isCongested() {
@@ -81,6 +93,7 @@ public final class QueueDelayMonitor {
    */
   public void tick(long nowNs, long otherDelayNs) {
     long delayNs = Math.max(nowNs - lastTickNs - Manager.TICK_INTERVAL_NS, otherDelayNs);
+    meanDelayNs += (delayNs - meanDelayNs) / MEAN_SMOOTHING_DIVISOR;
     // The cap keeps one long pause from filling the bucket.
     long elapsedNs = Math.min(nowNs - lastTickNs, QUEUEING_BUCKET_NS);
     long netDelayNs = elapsedNs - Manager.TICK_INTERVAL_NS - elapsedNs / BUCKET_DRAIN_DIVISOR;

@@ -46,9 +46,9 @@ final class QueuePolicy {
     warmUpEndNs = nowNs + WARM_UP_NS;
   }
 
-  /** During the warm-up, only a large queue is overload. */
+  /** During the warm-up, only a large queue is overload. It does not resume during shedding. */
   boolean checkWarmingUp(boolean isCompilerBusy, long nowNs) {
-    isWarmingUp = isCompilerBusy && nowNs < warmUpEndNs;
+    isWarmingUp = isCompilerBusy && nowNs < warmUpEndNs && nowNs >= sheddingEndNs;
     return isWarmingUp;
   }
 

@@ -1,11 +1,14 @@
 package dev.pulsecache.runtime.call;
 
+import dev.pulsecache.runtime.admission.CongestionFilter;
+
 /** An endpoint that this instance calls: its router, and the counters of that call-graph edge. */
 public final class Callee {
   final String name;
   final Router router;
   final CallCounters counters = new CallCounters();
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
+  final CongestionFilter congestionFilter = new CongestionFilter();
 
   /** Whether the caller lists it. */
   volatile boolean isRegistered;

@@ -249,6 +249,9 @@ final class Connection implements LinkListener {
     if (ping.isDelayed()) {
       reportCongestion(exchange);
     }
+    if (transit.isOverloaded(nowNs)) {
+      exchange.reportCongestion(CongestionSource.OVERLOAD);
+    }
     return true;
   }
 
@@ -492,6 +495,8 @@ final class Connection implements LinkListener {
   private void reportCongestion(Exchange exchange) {
     if (!protocolLink.isNarrowlyAffected()) {
       exchange.reportCongestion(CongestionSource.STALL);
+      // A late ping may also be in a queue.
+      exchange.reportCongestion(CongestionSource.QUEUE);
     }
   }
 

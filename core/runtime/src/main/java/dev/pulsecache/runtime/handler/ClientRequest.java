@@ -66,6 +66,7 @@ final class ClientRequest extends IncomingRequest implements AdmissionController
   @Override
   public void startWork(Permit grantedPermit) {
     permit = grantedPermit;
+    grantedPermit.recordLocalDelay(endpoint.queueDelay.getQueueDelayNs());
     dispatcher.submit(this);
   }
 

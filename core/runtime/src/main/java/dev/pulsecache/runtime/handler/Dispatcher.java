@@ -183,8 +183,8 @@ public final class Dispatcher {
       if (span != null) {
         span.endWithHit();
       }
-      if (isCongested(endpoint, /* isPeerRequest= */ true, nowNs)) {
-        link.sendCongestionNotice(frame, CongestionSource.QUEUE);
+      if (isCongested(endpoint, nowNs)) {
+        link.sendCongestionNotice(frame, endpoint.queueDelay.getSourceId());
       }
       link.sendResponse(frame, hit);
     } else if (endpoint.isWrite()) {
@@ -203,13 +203,9 @@ public final class Dispatcher {
     }
   }
 
-  /**
-   * Slow links are reported only to other instances. At an entry service they may just mean that
-   * its own host is slow, and refusing requests would cost that host nearly as many packets.
-   */
-  private boolean isCongested(HostedEndpoint endpoint, boolean isPeerRequest, long nowNs) {
-    return endpoint.queueDelay.isQueueing()
-        || (isPeerRequest && caller.getTransitMonitor().isCongested(nowNs));
+  /** Returns whether to report the requests of other instances. */
+  private boolean isCongested(HostedEndpoint endpoint, long nowNs) {
+    return endpoint.queueDelay.isQueueing() || caller.getTransitMonitor().isCongested(nowNs);
   }
 
   private static boolean mayUseCache(Frame.Request frame) {
@@ -217,8 +213,9 @@ public final class Dispatcher {
   }
 
   void submit(IncomingRequest request) {
-    if (isCongested(request.endpoint, request instanceof PeerRequest, request.arrivalNs)) {
+    if (request instanceof PeerRequest && isCongested(request.endpoint, request.arrivalNs)) {
       request.reportCongestion(CongestionSource.QUEUE);
+      request.reportCongestion(request.endpoint.queueDelay.getSourceId());
     }
     Outcome refusal = admission.findRefusal(request);
     if (refusal == null) {

@@ -125,9 +125,9 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     return endpoint.mode == CacheMode.OFF ? UnsavedReason.DISABLED : UnsavedReason.NOT_REQUESTED;
   }
 
-  /** Tells the entry service of the first queue and the first stall. */
+  /** Tells the entry service of the first congestion of each kind. */
   void reportCongestion(int sourceId) {
-    int kindBit = CongestionSource.isStall(sourceId) ? 2 : 1;
+    int kindBit = CongestionSource.getKindBit(sourceId);
     if (!isDone && (reportedKindMask & kindBit) == 0) {
       reportedKindMask |= kindBit;
       sendCongestionNotice(sourceId);

@@ -53,7 +53,7 @@ final class PeerRequest extends IncomingRequest {
 
   @Override
   void sendCongestionNotice(int sourceId) {
-    if (CongestionSource.isStall(sourceId)) {
+    if (sourceId != CongestionSource.QUEUE) {
       link.sendCongestionNotice(frame, sourceId);
     } else {
       hasDeferredNotice = true;

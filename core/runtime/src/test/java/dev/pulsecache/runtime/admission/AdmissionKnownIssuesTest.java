@@ -14,7 +14,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of admission control, in simulated time. */
+/** Open bugs of admission control, and similar cases that pass, in simulated time. */
 class AdmissionKnownIssuesTest {
   private static final long MILLISECOND_NS = 1_000_000;
 
@@ -59,9 +59,6 @@ class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "In an endpoint's first minute, busy compilers restart its warm-up during shedding",
-      withExceptions = AssertionError.class)
   void keepsItsLimitIfCompilationResumesDuringASmallOverload() {
     double limit = 0;
     for (int timeMs = 0; timeMs < 9000; timeMs++) {
@@ -80,9 +77,6 @@ class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A queue's delay counts as normal latency if even the first requests have it",
-      withExceptions = AssertionError.class)
   void limitsANewInstanceAmongManyThatOverloadTheCluster() {
     admission.setInstanceCount(455);
     for (int timeMs = 0; timeMs < 8000; timeMs++) {

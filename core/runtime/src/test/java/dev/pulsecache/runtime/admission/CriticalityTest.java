@@ -123,6 +123,19 @@ class CriticalityTest {
     assertThat(reads.getP99Ms()).isLessThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 4})
+  void steepSurgeLeavesAProxyConnectionsForWrites(double loadFactor) {
+    offerMix(0.7, 3000);
+
+    for (int elapsedMs = 0; elapsedMs < 4000; elapsedMs += 100) {
+      offerMix(loadFactor, 100);
+
+      assertThat(reads.openCount).isLessThan(8000);
+      assertThat(writes.refusalCount + checkouts.refusalCount).isZero();
+    }
+  }
+
   @Test
   void refusesNothingWhileAnEmptiedCacheRefills() {
     gateways.forEach(gateway -> gateway.recordResultCount(100_000));
