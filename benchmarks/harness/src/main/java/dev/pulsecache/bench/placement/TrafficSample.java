@@ -208,7 +208,7 @@ final class TrafficSample extends SequentialExecutor {
             .mapToObj(index -> new ProcessId(key.service, index).toString())
             .toList(),
         IntStream.range(0, count).<@Nullable String>mapToObj(zones::selectZone).toList(),
-        new CallerLocation(key.callerZone, Math.max(1, zones.getCount())));
+        new CallerLocation(key.callerZone, 1.0 / Math.max(1, zones.getCount())));
   }
 
   private int findOwner(EndpointSpec endpoint, ListValue arguments) {

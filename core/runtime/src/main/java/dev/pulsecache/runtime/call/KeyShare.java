@@ -36,6 +36,14 @@ public final class KeyShare {
   /** A copy may take this much longer than its original, since it finds a cold cache. */
   private static final long MAX_COPY_EXCESS_NS = 40_000_000;
 
+  /**
+   * That excess doubles in each such interval after the first. Otherwise an instance would get no
+   * keys for good if its latency varies, or if only calls can fill its cache.
+   */
+  private static final double EXCESS_DOUBLING_INTERVAL_NS = 15e9;
+
+  private static final int MAX_DOUBLING_COUNT = 8;
+
   private static final long MAX_SAMPLE_DURATION_NS = 250_000_000;
 
   /** No process restarts this quickly, so a shorter outage was only that of a link. */
@@ -46,6 +54,7 @@ public final class KeyShare {
   private long updatedNs;
   private @Nullable Long lostNs;
   private boolean isWarmingUp;
+  private long warmUpStartNs;
   private long lastOutageEndNs = Long.MIN_VALUE;
 
   /** When the outstanding copy becomes late, or null. */
@@ -67,6 +76,7 @@ public final class KeyShare {
   private void beginWarmUp(long startNs) {
     share = 0;
     updatedNs = startNs;
+    warmUpStartNs = startNs;
     isWarmingUp = true;
   }
 
@@ -108,7 +118,13 @@ public final class KeyShare {
     if (!isWarmingUp || getRank(routingHash) >= Math.max(0, getShare(nowNs)) + COPIED_SHARE) {
       return false;
     }
-    copyDeadlineNs = nowNs + originalLatencyNs + MAX_COPY_EXCESS_NS;
+    double doublingCount =
+        Math.clamp(
+            (double) (nowNs - warmUpStartNs) / EXCESS_DOUBLING_INTERVAL_NS - 1,
+            0,
+            MAX_DOUBLING_COUNT);
+    copyDeadlineNs =
+        nowNs + originalLatencyNs + (long) (MAX_COPY_EXCESS_NS * Math.pow(2, doublingCount));
     return true;
   }
 

@@ -29,9 +29,15 @@ final class ReadReplay {
   /** Of the source's rate: about what each gateway gets once a third of them have returned. */
   private static final double TARGET_RATE_SHARE = 0.7;
 
-  private static final double MIN_RATE_PER_S = 100;
+  // The least rate of the replay is that of the source, within these bounds.
+  private static final double QUIET_MIN_RATE_PER_S = 4;
+  private static final double BUSY_MIN_RATE_PER_S = 100;
+
   private static final double RATE_GROWTH = 1.3;
   private static final long STEP_DURATION_NS = 250_000_000;
+
+  /** A step lasts longer until it has so many reads, of which chance may fail one. */
+  private static final int MIN_STEP_READ_COUNT = 3;
 
   /** So many timely steps in a row at the target rate complete the warm-up. */
   private static final int PROOF_STEP_COUNT = 6;
@@ -77,7 +83,8 @@ final class ReadReplay {
   private double baselineLateShare;
   private double sourceFailedShare;
   private double latencyLimitNs = ReadSampler.LATE_READ_NS;
-  private double ratePerS = MIN_RATE_PER_S;
+  private double minRatePerS = QUIET_MIN_RATE_PER_S;
+  private double ratePerS = QUIET_MIN_RATE_PER_S;
   private double dueReadCount;
   private int outstandingCount;
   private long lastTickNs;
@@ -126,6 +133,8 @@ final class ReadReplay {
             / (double) Math.max(1, readCount);
     targetRatePerS =
         TARGET_RATE_SHARE * (double) readCount * 1e9 / (double) Math.max(1, sampledDurationNs);
+    minRatePerS = Math.clamp(targetRatePerS, QUIET_MIN_RATE_PER_S, BUSY_MIN_RATE_PER_S);
+    ratePerS = Math.max(ratePerS, minRatePerS);
   }
 
   /** Returns whether the gateway has proved itself, or the source has no reads to prove it with. */
@@ -158,7 +167,7 @@ final class ReadReplay {
     // A client's read would have waited for as long as this process was busy.
     long elapsedNs = nowNs - lastTickNs;
     dueReadCount += ratePerS * (double) Math.min(elapsedNs, STEP_DURATION_NS) / 1e9;
-    double maxOutstandingCount = ratePerS * latencyLimitNs / 1e9;
+    double maxOutstandingCount = Math.max(1, ratePerS * latencyLimitNs / 1e9);
     double lateCount = dueReadCount - maxOutstandingCount;
     for (; dueReadCount >= 1; dueReadCount--, lateCount--) {
       if (lateCount >= 1 || outstandingCount >= maxOutstandingCount) {
@@ -195,7 +204,7 @@ final class ReadReplay {
   }
 
   private void finishStep() {
-    if (stepReadCount == 0) {
+    if (stepReadCount < MIN_STEP_READ_COUNT) {
       return;
     }
     double excessLateShare = INITIAL_EXCESS_LATE_SHARE * latencyLimitNs / ReadSampler.LATE_READ_NS;
@@ -208,11 +217,11 @@ final class ReadReplay {
     double excessShedCount = stepShedCount + stepFailedCount - maxFailedCount;
     double lateShedCount = excessShedCount > 0 ? excessShedCount / (1 - sourceFailedShare) : 0;
     if (stepLateCount + lateShedCount > maxLateCount || stepFailedCount > maxFailedCount) {
-      ratePerS = Math.max(MIN_RATE_PER_S, ratePerS / 2);
+      ratePerS = Math.max(minRatePerS, ratePerS / 2);
       provenStepCount = 0;
     } else {
       provenStepCount += ratePerS * RATE_GROWTH > targetRatePerS ? 1 : 0;
-      ratePerS = Math.max(MIN_RATE_PER_S, Math.min(ratePerS * RATE_GROWTH, targetRatePerS));
+      ratePerS = Math.max(minRatePerS, Math.min(ratePerS * RATE_GROWTH, targetRatePerS));
     }
     stepReadCount = 0;
     stepLateCount = 0;

@@ -199,11 +199,10 @@ public final class Membership implements AutoCloseable {
         shutdownNotice.complete(null);
       }
       if (member.zone() != null) {
-        long zoneCount =
-            ownMembers.stream().map(Member::zone).filter(Objects::nonNull).distinct().count();
         discoveredLocation =
-            new CallerLocation(
-                Objects.requireNonNullElse(getZone(), member.zone()), (int) zoneCount);
+            estimateLocation(
+                Objects.requireNonNullElse(getZone(), member.zone()),
+                ownMembers.stream().<@Nullable String>map(Member::zone).toList());
       }
     }
     hasOwnMembers = true;
@@ -235,11 +234,25 @@ public final class Membership implements AutoCloseable {
       return CallerLocation.NO_ZONE;
     }
     ServiceConfig service = findOwnService();
-    long zoneCount =
-        service == null || service.instances().isEmpty()
-            ? config.zones().getCount()
-            : service.instances().stream().map(InstanceConfig::zone).distinct().count();
-    return new CallerLocation(ownInstance.zone(), (int) Math.max(1, zoneCount));
+    return service == null || service.instances().isEmpty()
+        ? new CallerLocation(ownInstance.zone(), 1.0 / Math.max(1, config.zones().getCount()))
+        : estimateLocation(ownInstance.zone(), listZones(service));
+  }
+
+  private static List<@Nullable String> listZones(ServiceConfig service) {
+    return service.instances().stream().<@Nullable String>map(InstanceConfig::zone).toList();
+  }
+
+  private CallerLocation estimateLocation(String zone, List<@Nullable String> ownZones) {
+    ServiceConfig ownService = findOwnService();
+    List<@Nullable String> gatewayZones =
+        ownService != null && ownService.entry()
+            ? ownZones
+            : config.services().values().stream()
+                .filter(ServiceConfig::entry)
+                .flatMap(service -> listZones(service).stream())
+                .toList();
+    return CallerLocation.estimateCallShare(zone, ownZones, gatewayZones);
   }
 
   @Override

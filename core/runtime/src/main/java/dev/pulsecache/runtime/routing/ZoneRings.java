@@ -72,9 +72,9 @@ public final class ZoneRings {
         localZoneIndex == NO_ZONE
             ? 0
             : MAX_LOAD_RATIO
-                * caller.zoneCount()
                 * zones.get(localZoneIndex).instanceIndexes.length
-                / instanceCount;
+                / instanceCount
+                / caller.callShare();
   }
 
   /** Returns the index of the instance that gets {@code routingHash} while all are healthy. */

@@ -9,7 +9,6 @@ import dev.pulsecache.protocol.manager.Outcome;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyShareTest {
   private static final int KEY_COUNT = 1000;
@@ -46,9 +45,6 @@ class KeyShareTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each copy is compared with one original, so chance makes a third late",
-      withExceptions = AssertionError.class)
   void returningInstanceGetsKeysIfItsLatencyVariesLikeThatOfOthers() {
     share.beginWarmUp();
     var random = new Random(1);
@@ -61,6 +57,15 @@ class KeyShareTest {
       share.finishCopy(ANSWER);
     }
     assertThat(countKeys()).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void returningInstanceGetsKeysInTheEndIfItIsMerelySlow() {
+    share.beginWarmUp();
+
+    answerCopies(200, 50_000, ANSWER);
+
+    assertThat(countKeys()).isGreaterThan(KEY_COUNT / 4);
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source gets 1,000 reads a second, and is so overloaded that 60% of its misses are late. */
 class ReadReplayTest implements Clock {
@@ -74,15 +73,21 @@ class ReadReplayTest implements Clock {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replay never falls below 100 reads a second",
-      withExceptions = AssertionError.class)
   void replaysNoFasterThanAQuietSource() {
     sourceReadIntervalMs = 200;
 
     var _ = runReplay(ANSWER, 0, 0, 0, 10_000);
 
     assertThat(readCount).isLessThanOrEqualTo((int) (nowMs / sourceReadIntervalMs) + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "100, false"})
+  void quietSourceProvesOnlyAGatewayThatAnswers(int failedPercent, boolean isExpectedToComplete) {
+    sourceReadIntervalMs = 1000;
+
+    assertThat(runReplay(createOutcome(Status.UNAVAILABLE), failedPercent, 0, 0, 10_000))
+        .isEqualTo(isExpectedToComplete);
   }
 
   /** Returns whether the replay completes within {@code durationMs}. */

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ZoneRoutingTest {
   private static final int KEY_COUNT = 10_000;
   private static final Zones ZONES = Zones.ofCount(3);
-  private static final CallerLocation ZONE_0 = new CallerLocation("zone-0", 3);
-  private static final CallerLocation ZONE_1 = new CallerLocation("zone-1", 3);
+  private static final CallerLocation ZONE_0 = new CallerLocation("zone-0", 1.0 / 3);
+  private static final CallerLocation ZONE_1 = new CallerLocation("zone-1", 1.0 / 3);
 
   private static List<String> listNames(int count) {
     return IntStream.range(0, count).mapToObj(index -> "leaf-" + index).toList();
@@ -80,7 +80,7 @@ class ZoneRoutingTest {
         new ZoneRings(
             List.of("leaf-0", "leaf-2", "leaf-3", "leaf-5"),
             List.of("zone-0", "zone-2", "zone-0", "zone-2"),
-            new CallerLocation("zone-0", 2));
+            new CallerLocation("zone-0", 1.0 / 2));
 
     assertThat(LongStream.range(0, KEY_COUNT).mapToObj(key -> remaining.findOwner(key) / 2 * 3))
         .isEqualTo(listOwners(listZonesInTurn(6), ZONE_0, _ -> true));
@@ -100,10 +100,23 @@ class ZoneRoutingTest {
     zones.addAll(Collections.nCopies(thirdCount, "zone-2"));
 
     List<Integer> owners =
-        listOwners(zones, new CallerLocation("zone-0", callerZoneCount), _ -> true);
+        listOwners(zones, new CallerLocation("zone-0", 1.0 / callerZoneCount), _ -> true);
 
     assertThat((double) owners.stream().filter(index -> index < localCount).count() / KEY_COUNT)
         .isCloseTo(expectedShare, within(0.02));
+  }
+
+  /** Half of the calls come from zone a, which has a quarter of the callee's instances. */
+  @ParameterizedTest
+  @CsvSource({"a a b c", "a b c"})
+  void zoneWithAnExtraGatewayKeepsOnlyTheKeysForWhichItHasInstances(String ownZones) {
+    var location =
+        CallerLocation.estimateCallShare(
+            "a", Arrays.asList(ownZones.split(" ")), Arrays.asList("a", "a", "b", "c"));
+
+    List<Integer> owners = listOwners(Arrays.asList("a", "b", "b", "c"), location, _ -> true);
+
+    assertThat((double) Collections.frequency(owners, 0) / KEY_COUNT).isCloseTo(0.75, within(0.02));
   }
 
   @Test
