@@ -63,7 +63,7 @@ class KeyShareTest {
   void returningInstanceGetsKeysInTheEndIfItIsMerelySlow() {
     share.beginWarmUp();
 
-    answerCopies(200, 50_000, ANSWER);
+    answerCopies(200, 56_000, ANSWER);
 
     assertThat(countKeys()).isGreaterThan(KEY_COUNT / 4);
   }
