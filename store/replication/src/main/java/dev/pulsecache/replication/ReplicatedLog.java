@@ -132,11 +132,6 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   default void setTransferRefused(boolean isRefused) {}
 
-  /** Returns whether a peer that responds has called {@link #setTransferRefused}. */
-  default boolean isTransferRefusedByPeer() {
-    return false;
-  }
-
   /** Returns whether the round trip to {@code memberId} would get it replaced as a leader. */
   default boolean isPeerDelayed(String memberId) {
     return false;

@@ -5,7 +5,6 @@ import dev.pulsecache.config.ShardConfig;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -18,7 +17,7 @@ import java.util.function.Predicate;
  */
 final class LeaderPreference {
   /** With more grants, the cache is in use. */
-  static final int MAX_GRANT_COUNT = 1000;
+  private static final int MAX_GRANT_COUNT = 1000;
 
   private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_INTERVAL_NS = TimeUnit.MINUTES.toNanos(2);
@@ -72,15 +71,6 @@ final class LeaderPreference {
         .min(Comparator.comparing(replica -> Objects.equals(replica.zone(), local.zone())))
         .map(ReplicaConfig::id)
         .orElseGet(this::getPreferredId);
-  }
-
-  /** Returns the first of {@code readyIds} in the order of succession that is on another host. */
-  Optional<String> findSuccessorOnAnotherHost(List<String> readyIds) {
-    return shard.replicas().stream()
-        .filter(replica -> !replica.linkAddress().host().equals(local.linkAddress().host()))
-        .map(ReplicaConfig::id)
-        .filter(readyIds::contains)
-        .findFirst();
   }
 
   /**

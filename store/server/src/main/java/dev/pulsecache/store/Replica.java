@@ -39,24 +39,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects the log, the shard's state and the client links, as follower or as leader. */
 final class Replica implements StateMachine {
-  private static final Logger logger = LoggerFactory.getLogger(Replica.class);
-
   private final StoreContext context;
   private final LeaderPreference preference;
   private final PeerReachability peers;
   private final LayoutSync layoutSync;
   final QueueDelayMonitor queueDelay;
-  private final SaturationDetector saturation;
   private final Set<ClientLink> links = new LinkedHashSet<>();
 
   /** The layout rows on the disk at the start, until the replica has caught up. */
@@ -79,7 +73,6 @@ final class Replica implements StateMachine {
     this.context = context;
     this.preference = preference;
     this.peers = peers;
-    this.saturation = new SaturationDetector(context.clock().getMonotonicNs());
     this.queueDelay =
         new QueueDelayMonitor(
             context.clock().getMonotonicNs(), context.config().requestTimeout().toNanos());
@@ -223,11 +216,7 @@ final class Replica implements StateMachine {
   }
 
   private void updateTransferRefusal() {
-    requireNonNull(log)
-        .setTransferRefused(
-            isLeadershipDeclined
-                || onDrained != null
-                || saturation.isRefusingTransfers(context.clock().getMonotonicNs()));
+    requireNonNull(log).setTransferRefused(isLeadershipDeclined || onDrained != null);
   }
 
   private void continueDrain() {
@@ -316,27 +305,8 @@ final class Replica implements StateMachine {
         leaderTerm.beginHandover(preference.getPreferredId());
       }
     }
-    handOverIfSaturated(log, reachableIds, grantCount, nowNs);
-    updateTransferRefusal();
     if (onDrained != null && electedTerm != null && !log.isReady()) {
       log.stepDown(electedTerm); // A handover needs a quorum.
-    }
-  }
-
-  /** A bulk load, which saturates every leader, has few grants. */
-  private void handOverIfSaturated(
-      ReplicatedLog openLog, List<String> reachableIds, long grantCount, long nowNs) {
-    boolean isQueueing = grantCount > LeaderPreference.MAX_GRANT_COUNT && queueDelay.isQueueing();
-    Optional<String> successorId =
-        isQueueing && !openLog.isTransferRefusedByPeer()
-            ? preference.findSuccessorOnAnotherHost(reachableIds)
-            : Optional.empty();
-    if (saturation.pollHandover(isQueueing, successorId.isPresent(), nowNs)) {
-      logger.warn(
-          "{} hands over to {}, because its calls keep queueing",
-          context.shard(),
-          successorId.orElseThrow());
-      requireNonNull(leaderTerm).beginHandover(successorId.orElseThrow());
     }
   }
 

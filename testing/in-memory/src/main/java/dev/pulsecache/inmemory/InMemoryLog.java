@@ -448,11 +448,6 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean isTransferRefusedByPeer() {
-    return peerIds.stream().filter(policy::isResponsive).anyMatch(candidates::isTransferRefusedBy);
-  }
-
-  @Override
   public boolean isPeerDelayed(String memberId) {
     return policy.isDelayed(memberId);
   }

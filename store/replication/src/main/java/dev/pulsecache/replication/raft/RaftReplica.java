@@ -260,13 +260,6 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
-  public boolean isTransferRefusedByPeer() {
-    return directory.getPeerIds().stream()
-        .filter(policy::isResponsive)
-        .anyMatch(transport.getCandidates()::isTransferRefusedBy);
-  }
-
-  @Override
   public boolean isPeerDelayed(String memberId) {
     return policy.isDelayed(memberId);
   }
