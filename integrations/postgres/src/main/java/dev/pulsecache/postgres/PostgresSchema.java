@@ -21,6 +21,8 @@ public final class PostgresSchema {
   private static final int VERSION = Session.SCHEMA_VERSION;
   private static final int MIN_USABLE_VERSION = 4;
   private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+  private static final String IS_DDL_TRACKED_SQL =
+      "EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'pulse_ddl_end' AND evtenabled = 'A')";
   private static final List<String> SCRIPT_NAMES =
       List.of(
           "schema.sql",
@@ -30,6 +32,7 @@ public final class PostgresSchema {
           "writers.sql",
           "tracking.sql",
           "settings.sql",
+          "migrations.sql",
           "readers.sql",
           "ddl.sql");
 
@@ -119,12 +122,18 @@ public final class PostgresSchema {
           "the schema pulse has version %d, but this release supports only %d"
               .formatted(version, VERSION));
     }
+    String recordingSql =
+        Connections.queryBoolean(connection, IS_DDL_TRACKED_SQL)
+            ? ""
+            : "SELECT pulse.record_earlier_transactions();";
     // One block is one transaction, even in auto-commit mode.
     String script =
-        SCRIPT_NAMES.stream().map(PostgresSchema::readScript).collect(Collectors.joining());
+        SCRIPT_NAMES.stream().map(PostgresSchema::readScript).collect(Collectors.joining())
+            + recordingSql;
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("DO $block$ BEGIN EXECUTE $script$" + script + "$script$; END $block$");
+      statement.execute(recordingSql); // Further transactions may have begun during the commit.
     } catch (SQLException e) {
       throw describeInstallationFailure(e);
     }

@@ -99,8 +99,14 @@ BEGIN
   IF current_setting('pulse.is_installing', true) = 'on' THEN
     RETURN;
   END IF;
+  -- A relation that this one hides may be created or tracked before the commit. If that happens
+  -- before the lock, the next statement sees it.
+  is_change := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_class ON oid = objid
+    WHERE CASE WHEN classid = 'pg_class'::regclass AND relpersistence <> 't' AND relkind NOT IN ('i', 'I', 'S')
+        AND NOT pulse.can_hide_type(relname, relnamespace)
+      THEN NOT pulse.try_lock_name(relname, relnamespace) END);
   -- DROP OWNED revokes privileges and removes roles from policies, but reports neither.
-  is_change := TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
+  is_change := is_change OR TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
     SELECT FROM pg_event_trigger_ddl_commands()
     WHERE pulse.can_affect_queries(command_tag, object_type, classid, objid));
   IF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
@@ -207,7 +213,7 @@ SELECT pulse.refresh_columns(relation, pulse.list_indexed_columns(relation)) FRO
 UPDATE pulse.installation SET schema_version = pg_current_xact_id();
 
 GRANT USAGE ON SCHEMA pulse TO PUBLIC;
-GRANT SELECT ON pulse.installation, pulse.binding, pulse.tracked_tables,
+GRANT SELECT ON pulse.installation, pulse.binding, pulse.tracked_tables, pulse.earlier_transactions,
   pulse.generation, pulse.lease_holder, pulse.lease_start TO PUBLIC;
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pulse TO PUBLIC;
 

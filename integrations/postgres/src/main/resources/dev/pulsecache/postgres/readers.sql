@@ -86,7 +86,13 @@ END $$;
 
 -- Makes the server send the rewritten tree of each further statement of this transaction.
 CREATE OR REPLACE FUNCTION pulse.begin_analysis() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  migration text := pulse.find_open_migration();
 BEGIN
+  IF migration IS NOT NULL THEN
+    RAISE INFO '%', migration USING ERRCODE = '01PC1';
+    RETURN;
+  END IF;
   -- A commit is visible just before other sessions learn of its catalog changes. Its lock outlasts that.
   IF EXISTS (SELECT FROM pg_locks, pulse.installation WHERE transactionid = xid(schema_version)) THEN
     RETURN;

@@ -246,26 +246,6 @@ BEGIN
   END IF;
 END $$;
 
--- The DDL of a transaction that began before the installation has fired no event trigger.
-CREATE OR REPLACE FUNCTION pulse.await_earlier_transactions() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  deadline CONSTANT timestamptz := clock_timestamp() + interval '20 s';
-  earlier_pid int;
-BEGIN
-  LOOP
-    PERFORM pg_stat_clear_snapshot();
-    earlier_pid := (SELECT min(pid) FROM pg_stat_activity, pg_event_trigger
-      WHERE datname = current_database() AND pid <> pg_backend_pid()
-        AND evtname = 'pulse_ddl_end' AND age(backend_xid) > age(pg_event_trigger.xmin));
-    EXIT WHEN earlier_pid IS NULL;
-    IF clock_timestamp() > deadline THEN
-      RAISE EXCEPTION 'cannot track the first table while process % has a transaction that began before the schema pulse was installed', earlier_pid
-        USING ERRCODE = 'lock_not_available', HINT = 'Repeat the command when that transaction has ended.';
-    END IF;
-    PERFORM pg_sleep(0.05);
-  END LOOP;
-END $$;
-
 -- Tracks a table. Its key columns are the indexed ones, added_columns, and those that it had.
 CREATE OR REPLACE FUNCTION pulse.track_table(target regclass, added_columns text[] DEFAULT '{}')
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -280,8 +260,6 @@ BEGIN
   ELSIF invalid_column IS NOT NULL THEN
     RAISE EXCEPTION 'cannot track column "%" of %: expected a stored column of a scalar type with a hash function',
       invalid_column, target;
-  ELSIF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
-    PERFORM pulse.await_earlier_transactions();
   END IF;
   PERFORM set_config('pulse.is_installing', 'on', true);
   INSERT INTO pulse.tracked_tables (relation, column_names) VALUES (target, '{}') ON CONFLICT DO NOTHING;

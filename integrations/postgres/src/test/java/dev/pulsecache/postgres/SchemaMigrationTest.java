@@ -308,15 +308,60 @@ final class SchemaMigrationTest extends TrackerTestBase {
         .hasMessageContaining("could not serialize");
   }
 
+  /** The session of the last case has no write yet, and has not noticed the event triggers. */
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT pulse.untrack_table('prices')", "DROP SCHEMA pulse CASCADE"})
-  void trackingOfFirstTableWaitsForOpenDdl(String setupSql) throws Exception {
-    commitSql("CREATE TYPE mood AS ENUM ('sad');" + setupSql);
+  @CsvSource({
+    "ALTER TYPE mood RENAME VALUE 'sad' TO 'glum', SELECT 1",
+    "SELECT 1, ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'"
+  })
+  void cachesNothingWhileTransactionFromBeforeInstallationIsOpen(String earlySql, String lateSql)
+      throws SQLException {
+    commitSql("CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE prices ADD mood mood DEFAULT 'sad'");
+    commitSql("DROP SCHEMA pulse CASCADE");
+    executeSql(connection, "CREATE TABLE log ()");
+    executeSql(connection, "BEGIN;" + earlySql);
+    try (Connection installer = server.openConnection()) {
+      PostgresSchema.trackTable(installer, "prices", List.of());
+    }
+    int script = addQueryScript(tracker, "SELECT mood FROM prices WHERE id = 1");
+
+    assertMissMessage(script, "began before the schema pulse was installed");
+    executeSql(connection, lateSql + "; COMMIT");
+
+    assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("glum");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE shops AS SELECT 1 AS cents; SELECT pulse.track_table('shops')",
+        "CREATE VIEW shops AS SELECT cents FROM prices WHERE id = 1"
+      })
+  void cachesNothingThatOpenMigrationWillHide(String laterSql) throws SQLException {
+    commitSql("CREATE SCHEMA extensions");
+    executeSql(connection, "BEGIN; CREATE TABLE extensions.shops AS SELECT 7 AS cents");
+    cacheQuery(createPriceQuery(1));
+    commitSql(laterSql);
+    Query query =
+        new Query("TABLE shops")
+            .withSetup(TRUST_ROLE_CHANGES + "SET search_path = extensions, public");
+
+    StoreCluster.waitUntil(() -> explainCall(QUERY, query).state().contains("could hide shops"));
+    assertThat(isCached(query)).isFalse();
+    executeSql(connection, "COMMIT");
+
+    assertThat(runQuery(query)).isEqualTo("7");
+    cacheQuery(createPriceQuery(2).withSetup(TRUST_ROLE_CHANGES));
+  }
+
+  @Test
+  void trackingOfFirstTableWaitsForOpenDdl() throws Exception {
+    commitSql("CREATE TYPE mood AS ENUM ('sad'); SELECT pulse.untrack_table('prices')");
     try (Connection installer = server.openConnection();
         Connection observer = server.openConnection();
         var executor = Executors.newSingleThreadExecutor()) {
       String waitSql =
-          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event IN ('transactionid', 'tuple', 'PgSleep') AND pid = %s)"
+          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event IN ('transactionid', 'tuple') AND pid = %s)"
               .formatted(executeSql(installer, "SELECT pg_backend_pid()"));
       executeSql(connection, "BEGIN; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'");
       var tracking = executor.submit(() -> PostgresSchema.trackSchema(installer, "public"));

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.postgres.jdbc.Connections;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
@@ -81,30 +79,6 @@ final class UnnoticedChangeKnownIssuesTest extends TrackerTestBase {
         executeSql(connection, "EXPLAIN ANALYZE CREATE TABLE first.prices AS SELECT 7 AS cents");
         assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("7");
         commitSql("DROP TABLE first.prices");
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A new table passes no barrier if the one that it hides is tracked only later",
-      withExceptions = AssertionError.class)
-  void readIsFreshAfterOpenMigrationHidesNewlyTrackedTable() throws Exception {
-    commitSql("CREATE SCHEMA first; CREATE SCHEMA second");
-    pool.setupSql = TRUST_ROLE_CHANGES + "SET search_path = first, second";
-
-    try (AutoCloseable _ = () -> commitSql("DROP SCHEMA first, second CASCADE");
-        Connection migration = DriverManager.getConnection(server.getUrl())) {
-      migration.setAutoCommit(false);
-      for (int index = 0; index < CHANGE_COUNT; index++) {
-        String table = "table_" + index;
-        commitSql("CREATE TABLE second.%s AS SELECT 1 AS cents".formatted(table));
-        executeSql(migration, "CREATE TABLE first.%s AS SELECT 7 AS cents".formatted(table));
-        commitSql("SELECT pulse.track_table('second.%s')".formatted(table));
-        int script = addQueryScript(readerTracker, "SELECT cents FROM " + table);
-        cluster.callUntilCached(READER, SCRIPT, script);
-        migration.commit();
-        assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("7");
       }
     }
   }
