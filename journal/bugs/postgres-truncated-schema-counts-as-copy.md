@@ -9,4 +9,6 @@
 - **Reproduction:** Three JVMs on one core failed 0 of 54 cases, because CPU load slows the tracker as much as the test. A slow disk delays only the
   test's commits: with a preloaded library that delays the server's `fdatasync` by 0 to 200 ms, 6 of 27 cases failed as in CI, and 0 of 54 after the fix.
 - **Test:** `InstallationTest.repairsTruncationOfSchemaInUse` fails without the fix on every run. The test that failed is unchanged.
+- **Remainder:** As after `DROP SCHEMA pulse`, results of the previous source id are hits until the poll, and a commit after `install` does not invalidate them.
+  The new test's first version did not wait for that poll, and failed once.
 - **Cost:** None.

@@ -263,6 +263,7 @@ final class InstallationTest extends TrackerTestBase {
   void repairsTruncationOfSchemaInUse() throws SQLException {
     cacheQuery(createPriceQuery(1));
     executeSql(connection, "TRUNCATE pulse.installation, pulse.binding, pulse.tracked_tables");
+    waitUntil(() -> !isCached(createPriceQuery(1))); // Only the poll notices the truncation.
 
     PostgresSchema.installSchema(connection);
 
