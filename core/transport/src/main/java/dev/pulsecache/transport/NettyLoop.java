@@ -35,6 +35,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private LoopObserver observer = LoopObserver.NONE;
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
+  private final Experiment experiment = new Experiment();
 
   /**
    * Creates the loop.
@@ -99,8 +100,11 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private void pollSockets() {
     if (!hasTasks()) {
       observer.awaitNextPoll();
+      experiment.awaitNextPoll();
     }
-    observer.recordEvents(runIo());
+    int eventCount = runIo();
+    experiment.recordPoll(eventCount);
+    observer.recordEvents(eventCount);
   }
 
   private void runWatchdog() {
