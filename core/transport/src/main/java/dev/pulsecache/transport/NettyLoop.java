@@ -35,7 +35,6 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private LoopObserver observer = LoopObserver.NONE;
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
-  private final Experiment experiment = new Experiment();
 
   /**
    * Creates the loop.
@@ -100,11 +99,8 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private void pollSockets() {
     if (!hasTasks()) {
       observer.awaitNextPoll();
-      experiment.awaitNextPoll();
     }
-    int eventCount = runIo();
-    experiment.recordPoll(eventCount);
-    observer.recordEvents(eventCount);
+    observer.recordEvents(runIo());
   }
 
   private void runWatchdog() {

@@ -47,7 +47,7 @@ final class BatchingLink extends ForwardingLink {
   }
 
   private long getIntervalNs() {
-    return isUnixSocket() ? 0 : dev.pulsecache.transport.Experiment.current.batchesWrites() * meanTransitNs / 2;
+    return isUnixSocket() ? 0 : meanTransitNs / 2;
   }
 
   @Override

@@ -301,9 +301,6 @@ public final class WritePipeline {
     }
     nextEntryNs =
         proposedNs + Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS);
-    if (dev.pulsecache.transport.Experiment.current.entryUs() > 0 && writeCount < 256) {
-      nextEntryNs = proposedNs + 1000L * dev.pulsecache.transport.Experiment.current.entryUs();
-    }
     outstandingEntryCount++;
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
   }
