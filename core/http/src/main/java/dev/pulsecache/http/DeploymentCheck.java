@@ -68,9 +68,12 @@ final class DeploymentCheck {
       throw new ProblemException(
           MISDIRECTED_STATUS, "This process belongs to the cluster " + clusterName);
     }
-    DeploymentIdentity listed = deployment.findListedIdentity();
     String clientListed = headers.get(LISTED_IDENTITY_HEADER);
-    if (listed == null || clientListed == null || listed.matches(parseHeader(clientListed))) {
+    if (clientListed == null) {
+      return; // Before the lookup, so that probes and scrapes cause none.
+    }
+    DeploymentIdentity listed = deployment.findListedIdentity();
+    if (listed == null || listed.matches(parseHeader(clientListed))) {
       return;
     }
     String clientReported = headers.get(REPORTED_IDENTITY_HEADER);

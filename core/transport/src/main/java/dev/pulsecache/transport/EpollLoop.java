@@ -102,6 +102,11 @@ public final class EpollLoop implements IoLoop {
     flushTasks.add(flushTask);
   }
 
+  @Override
+  public void recordTransit(long transitNs) {
+    nettyLoop.recordTransit(transitNs);
+  }
+
   /** Returns the Netty loop of {@code loop}, which must be an {@code EpollLoop} to own sockets. */
   static EventLoop getNettyLoop(IoLoop loop) {
     return ((EpollLoop) loop).nettyLoop;

@@ -85,6 +85,12 @@ public interface IoLoop extends Executor, AutoCloseable {
   /** Runs {@code flushTask}, which writes to a socket, last in this iteration. Event loop only. */
   void requestFlush(Runnable flushTask);
 
+  /**
+   * Records the time that a call has spent in the network. A busy loop delays its polls by a share
+   * of it; see {@link PollThrottle}. Event loop only.
+   */
+  default void recordTransit(long transitNs) {}
+
   /** Closes the loop's sockets and stops the loop. Waits for that, unless called on the loop. */
   @Override
   void close();

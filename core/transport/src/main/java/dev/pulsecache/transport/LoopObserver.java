@@ -4,11 +4,10 @@ package dev.pulsecache.transport;
 public interface LoopObserver {
   LoopObserver NONE = new LoopObserver() {};
 
-  /** Precedes a poll of the sockets if no task is waiting. It may delay that poll. */
-  default void awaitNextPoll() {}
-
-  /** Follows each poll. */
-  default void recordEvents(int eventCount) {}
+  /** Returns a lower bound for the interval of the loop's {@link PollThrottle}. */
+  default long getMinPollIntervalNs() {
+    return 0;
+  }
 
   /** Runs when the loop has moved to another thread, and when it stops. */
   default void handleThreadChange() {}

@@ -32,6 +32,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
   // Confined to the owner.
   private final RankedQueue<PreemptibleTask> preemptibleTasks = new RankedQueue<>();
+  private final PollThrottle throttle = new PollThrottle();
   private LoopObserver observer = LoopObserver.NONE;
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
@@ -75,6 +76,11 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     this.observer = observer;
   }
 
+  /** Event loop only. */
+  void recordTransit(long transitNs) {
+    throttle.recordTransit(transitNs);
+  }
+
   void addPreemptibleTask(PreemptibleTask task) {
     preemptibleTasks.add(task, task.getRank());
   }
@@ -98,9 +104,10 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
   private void pollSockets() {
     if (!hasTasks()) {
-      observer.awaitNextPoll();
+      LockSupport.parkNanos(
+          throttle.reservePoll(observer.getMinPollIntervalNs(), System.nanoTime()));
     }
-    observer.recordEvents(runIo());
+    throttle.recordEvents(runIo());
   }
 
   private void runWatchdog() {

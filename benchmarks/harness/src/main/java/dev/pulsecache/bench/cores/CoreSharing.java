@@ -32,6 +32,7 @@ public final class CoreSharing implements LoopObserver {
   private static final String TABLE_PROPERTY = "pulse.coreTable";
 
   private static final long INTERVAL_NS = 250_000_000;
+  private static final long POLL_INTERVAL_NS = 700_000;
   private static final int SMOOTHING_DIVISOR = 4;
 
   /** The process's first thread keeps the affinity that the operator gave the process. */
@@ -41,7 +42,6 @@ public final class CoreSharing implements LoopObserver {
   private static final AtomicLong CHECKED_THREAD_COUNT = new AtomicLong();
 
   private final CoreTable table;
-  private final PollThrottle throttle = new PollThrottle();
 
   private CoreTable.Assignment assignment = CoreTable.Assignment.NONE;
   private int threadId;
@@ -83,13 +83,8 @@ public final class CoreSharing implements LoopObserver {
   }
 
   @Override
-  public void awaitNextPoll() {
-    throttle.awaitNextPoll();
-  }
-
-  @Override
-  public void recordEvents(int eventCount) {
-    throttle.recordEvents(eventCount);
+  public long getMinPollIntervalNs() {
+    return assignment.isBatched() ? POLL_INTERVAL_NS : 0;
   }
 
   /** Call it every {@link #INTERVAL_NS}. */
@@ -116,7 +111,6 @@ public final class CoreSharing implements LoopObserver {
     if (!assignment.equals(previous)) {
       applyAssignment(threadId, assignment);
     }
-    throttle.setEnabled(assignment.isBatched());
     if (previous.isPinned()) {
       resetNewThreads();
     }

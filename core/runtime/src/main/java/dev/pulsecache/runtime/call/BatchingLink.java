@@ -44,6 +44,9 @@ final class BatchingLink extends ForwardingLink {
 
   void recordTransit(long transitNs) {
     meanTransitNs += (Math.min(transitNs, MAX_TRANSIT_NS) - meanTransitNs) / SMOOTHING_DIVISOR;
+    if (!isUnixSocket()) {
+      loop.recordTransit(transitNs);
+    }
   }
 
   private long getIntervalNs() {

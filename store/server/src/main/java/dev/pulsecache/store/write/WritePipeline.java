@@ -47,12 +47,6 @@ public final class WritePipeline {
   /** A batch or an entry accepts no more once it has this size. */
   static final int TARGET_BYTES = 2 << 20;
 
-  /** An entry costs a sync per replica whatever its size; see journal/store-writes.md. */
-  private static final long MAX_ENTRY_INTERVAL_NS = 2_000_000;
-
-  /** After a small entry, waiting would collect few writes, so the interval is shorter. */
-  private static final long ENTRY_INTERVAL_PER_WRITE_NS = 500_000;
-
   /** With the interval, it covers a round trip between zones; see journal/pipelined-commits.md. */
   private static final int MAX_OUTSTANDING_ENTRY_COUNT = 3;
 
@@ -75,6 +69,7 @@ public final class WritePipeline {
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
   private final SequencedMap<WriteId, PendingWrite> unansweredWrites = new LinkedHashMap<>();
   private final PendingRows pendingRows = new PendingRows();
+  private final EntryInterval interval = new EntryInterval();
   private final Queue<WriteBarrier> appliedBarriers = new ArrayDeque<>();
   private boolean isClosed;
   private int outstandingEntryCount;
@@ -299,15 +294,18 @@ public final class WritePipeline {
         entryBytes += command.getMaxEncodedBytes();
       }
     }
+    // A full entry leaves batches that no wait could enlarge.
     nextEntryNs =
-        proposedNs + Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS);
+        proposedNs + (readyBatches.isEmpty() ? interval.computeIntervalNs(writeCount) : 0);
     outstandingEntryCount++;
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
   }
 
   private void finishBatches(List<WriteBatch> batches, long proposedNs) {
     outstandingEntryCount--;
-    context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
+    long commitNs = context.clock().getMonotonicNs() - proposedNs;
+    context.metrics().recordCommit(commitNs);
+    interval.recordCommit(commitNs);
     for (WriteBatch batch : batches) {
       requireNonNull(batch.reservation).release();
       batch.changedRows.forEach(appliedRowListener);
