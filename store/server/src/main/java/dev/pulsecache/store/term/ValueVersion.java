@@ -50,8 +50,8 @@ final class ValueVersion {
   }
 
   /**
-   * Returns a hash of the settings, the JVM's regional defaults, and every file from which {@code
-   * loader} can load.
+   * Returns a hash of the settings, the JVM's regional defaults, the {@link ProcessInputs}, and
+   * every file from which {@code loader} can load.
    */
   static long computeVersion(ApplicationConfig config, ClassLoader loader) throws IOException {
     var version =
@@ -66,7 +66,8 @@ final class ValueVersion {
         .putString(ZoneId.systemDefault().getId())
         .putString(Charset.defaultCharset().name())
         .putString(config.className())
-        .putString(new TreeMap<>(config.settings()).toString());
+        .putString(new TreeMap<>(config.settings()).toString())
+        .putString(ProcessInputs.readInputs(config.className(), loader).toString());
     return version.hashClassPath(loader);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.ApplicationConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.determinism.ApplicationCode;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TimeZone;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -90,14 +92,46 @@ final class ValueVersionTest {
 
   @Test
   @RestoreSystemProperties
-  @ExpectedToFail(
-      value = "A constant that a static initializer reads is not a part of the version",
-      withExceptions = AssertionError.class)
   void followsAPropertyThatAnInitializerMayRead() throws IOException {
-    long version = computeVersion("first", "application.jar", 100);
+    long version = computeVersion(PlanReader.class);
+
+    System.setProperty("shop.unrelated", "1");
+    assertThat(computeVersion(PlanReader.class)).isEqualTo(version);
+    System.setProperty("shop.default-plan", "trial");
+    assertThat(computeVersion(PlanReader.class)).isNotEqualTo(version);
+  }
+
+  @Test
+  @RestoreSystemProperties
+  @ExpectedToFail(
+      value = "What a library, a clock or the network gives an initializer is not in the version",
+      withExceptions = AssertionError.class)
+  void followsAPropertyThatAnInitializerReadsThroughALibrary() throws IOException {
+    long version = computeVersion(LibraryReader.class);
     System.setProperty("shop.default-plan", "trial");
 
-    assertThat(computeVersion("copy", "application.jar", 100)).isNotEqualTo(version);
+    assertThat(computeVersion(LibraryReader.class)).isNotEqualTo(version);
+  }
+
+  @Test
+  void listsAllInputsOnlyIfANameIsNotConstant() throws IOException {
+    assertThat(readInputs(PlanReader.class)).containsOnlyKeys("environment PATH");
+    assertThat(readInputs(BranchReader.class)).containsKey("property user.dir");
+    assertThat(readInputs(ReferenceReader.class)).hasSameSizeAs(System.getenv());
+    assertThat(readInputs(PlanFileReader.class)).isNotEqualTo(readInputs(PlanFileReader.class));
+  }
+
+  private static Map<String, String> readInputs(Class<?> application) throws IOException {
+    ApplicationCode.addOrganization(application);
+    return ProcessInputs.readInputs(application.getName(), application.getClassLoader());
+  }
+
+  private long computeVersion(Class<?> application) throws IOException {
+    ApplicationCode.addOrganization(application);
+    String text = "application: {class: '%s'}".formatted(application.getName());
+    return ValueVersion.computeVersion(
+        requireNonNull(ClusterFile.parse(text).getConfig().application()),
+        application.getClassLoader());
   }
 
   @Test
