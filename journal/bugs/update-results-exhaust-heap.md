@@ -6,4 +6,19 @@
 - **Fix:** Pending rows and results count `HeapBytes`. The session table keeps results in chunks, as rows are kept, and a snapshot unpacks one at a time. Its count is part of the log format, and is unchanged.
 - **Test:** `LargeResultTest`
 - **Cost:** Up to half as many large results are pending before a write gets 503. A large result is copied once more.
-- **Still open:** The tester's script passed three times after the fix, and later failed four times of four, on a saturated machine. By arithmetic, and without a heap dump: rows take a third of the heap, the log a quarter, and a slow snapshot keeps the replaced rows, which leaves too little of 262 MiB for sessions and pending results.
+
+## The second fix
+
+The tester's script passed three times, and later failed four times of four on a saturated machine. On four cores it passed five times, and failed with the rows at 99% of their limit instead of 90%. The leader's heap dump, in MiB of 262:
+
+| Rows | Log | Running functions and the snapshot's buffers | Pending rows, results and proposals | Sessions, with a snapshot's copy | Replaced rows that a snapshot keeps | The rest |
+|--:|--:|--:|--:|--:|--:|--:|
+| 82 | 78 | 28 | 20 | 14 | 9 | 25 |
+
+- **Wrong guess:** that a slow snapshot keeps too many replaced rows. The full log bounds them.
+- **Cause 1:** The budgets of sessions and pending writes do not shrink with the heap, so with a third for rows and a quarter for the log, a small heap is overcommitted.
+- **Cause 2:** Nothing bounded the functions that run at once. A row is counted only after its evaluation, which takes several times its length, and slow runs move to worker threads, so a busy host has more of them.
+- **Fix:** The log takes what remains beside the rows and 144 MiB, between an eighth and a quarter of the heap. Evaluations that decode 64 KiB or more wait, in order, until their rows fit into an eighth of the write budget.
+- **Test:** `UpdateIsolationTest.functionsDecodeFewLargeRowsAtOnce`. Only the tester's script covers the log's share.
+- **Cost:** Below a heap of 350 MiB, a shard with large snapshots writes them up to twice as often. A function that hangs on a large row delays the writes of other large rows until its timeout. An update looks up its row's length once more.
+- **Not bounded:** what a function allocates for a small row, before its result is counted.

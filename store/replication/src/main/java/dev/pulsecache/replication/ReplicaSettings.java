@@ -32,7 +32,13 @@ public record ReplicaSettings(
     @Nullable Path syncRecordFile) {
   public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(600);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 8 << 20;
-  public static final long DEFAULT_MAX_LOG_HEAP_BYTES = HeapShare.STORE_LOG.getBytes();
+  public static final long DEFAULT_MAX_LOG_HEAP_BYTES = computeMaxLogHeapBytes();
+
+  /**
+   * What a replica needs beside its rows and log, however small its heap: mostly sessions, pending
+   * writes and their copies. See journal/bugs/update-results-exhaust-heap.md.
+   */
+  private static final long FIXED_HEAP_BYTES = 144 << 20;
 
   public ReplicaSettings {
     members = List.copyOf(members);
@@ -67,6 +73,13 @@ public record ReplicaSettings(
         DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
         DEFAULT_MAX_LOG_HEAP_BYTES,
         /* syncRecordFile= */ null);
+  }
+
+  private static long computeMaxLogHeapBytes() {
+    long shareBytes = HeapShare.STORE_LOG.getBytes();
+    long freeBytes =
+        Runtime.getRuntime().maxMemory() - HeapShare.STORE_ROWS.getBytes() - FIXED_HEAP_BYTES;
+    return Math.clamp(freeBytes, shareBytes / 2, shareBytes);
   }
 
   public ReplicaSettings withSyncRecordFile(Path file) {

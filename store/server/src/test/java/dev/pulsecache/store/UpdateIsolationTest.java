@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
@@ -65,6 +66,19 @@ final class UpdateIsolationTest {
           Boolean.class,
           (_, isSlow) -> new Update<>(1L, !isSlow || unblocked.join()));
 
+  /** Blocks, and then empties the row and returns its previous length. */
+  private final UpdateFunction<byte[], Boolean, Integer> hold =
+      UpdateFunction.of(
+          "hold",
+          TestApplication.BLOBS,
+          Boolean.class,
+          Integer.class,
+          (current, _) -> {
+            slowRunCount.incrementAndGet();
+            unblocked.join();
+            return new Update<>(new byte[0], current.orElseThrow().length);
+          });
+
   private final AtomicInteger fillCount = new AtomicInteger();
   private final UpdateFunction<byte[], Integer, Integer> fill =
       UpdateFunction.of(
@@ -99,6 +113,33 @@ final class UpdateIsolationTest {
     assertThat(List.of(slow, next)).noneMatch(CompletableFuture::isDone);
     isReleased.set(true);
     assertThat(List.of(slow.join(), next.join())).containsExactly(101L, 102L);
+  }
+
+  @Test
+  void functionsDecodeFewLargeRowsAtOnce() {
+    startCluster("60s");
+    // Three of them exceed the limit at any heap size.
+    List<Key<byte[]>> keys = IntStream.range(0, 6).mapToObj(TestApplication.BLOBS::getKey).toList();
+    for (Key<byte[]> key : keys) {
+      cluster.evaluate(
+          WRITER, context -> context.getStore().putAsync(key, new byte[3 << 20]).join());
+    }
+
+    List<CompletableFuture<Integer>> updates =
+        keys.stream()
+            .map(
+                key ->
+                    cluster.evaluateAsync(
+                        WRITER, TIMEOUT, context -> context.getStore().update(key, hold, true)))
+            .toList();
+
+    waitUntil(() -> slowRunCount.get() > 0);
+    for (int count = 1; count <= 20; count++) {
+      assertThat(startUpdate("small", false).join()).isEqualTo(count);
+    }
+    assertThat(slowRunCount).hasValueLessThanOrEqualTo(2);
+    unblocked.complete(true);
+    assertThat(updates).allMatch(update -> update.join() == 3 << 20);
   }
 
   @Test
@@ -250,6 +291,7 @@ final class UpdateIsolationTest {
               registry.addUpdateFunction(compute);
               registry.addUpdateFunction(fill);
               registry.addUpdateFunction(block);
+              registry.addUpdateFunction(hold);
             });
   }
 

@@ -91,15 +91,18 @@ final class BatchEvaluation implements FunctionRunner.Task {
     }
     for (int index = 0; index < writes.size(); index++) {
       for (WriteOperation operation : writes.get(index).request.operations()) {
-        if (knownReplies.get(index) == null
-            && operation instanceof WriteOperation.Put(KeyValue row, RowWriter writer)
-            && row.value() != null
-            && writer != null
-            && writer.parsesStoredRow()) {
-          parsedBytes += state.rows.getValueLength(row.key());
+        if (knownReplies.get(index) == null && parsesStoredRow(operation)) {
+          parsedBytes += state.rows.getValueLength(operation.operand().key());
         }
       }
     }
+  }
+
+  static boolean parsesStoredRow(WriteOperation operation) {
+    return operation instanceof WriteOperation.Put(KeyValue row, RowWriter writer)
+        && row.value() != null
+        && writer != null
+        && writer.parsesStoredRow();
   }
 
   private @Nullable WriteReply findReply(PendingWrite write, long nowNs) {

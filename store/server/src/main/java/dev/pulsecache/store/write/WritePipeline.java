@@ -10,6 +10,7 @@ import dev.pulsecache.protocol.origin.OriginRead;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;
+import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.state.Command;
 import dev.pulsecache.store.state.ExternalBlocks;
 import dev.pulsecache.store.state.ShardLayout;
@@ -55,6 +56,12 @@ public final class WritePipeline {
   /** Parsing this much of stored rows takes a few milliseconds for common types. */
   private static final int MAX_PARSED_BYTES_PER_ITERATION = 256 << 10;
 
+  /** Evaluations of fewer stored bytes never wait for memory. */
+  private static final int MIN_COUNTED_STORED_BYTES = 64 << 10;
+
+  /** Decoding, changing and encoding a row temporarily takes about eight times its length. */
+  static final long MAX_EVALUATED_STORED_BYTES = WriteQueues.MAX_TOTAL_BYTES / 8;
+
   static final WriteReply QUEUE_FULL =
       WriteReply.createError(Status.OVERLOADED, "the shard's write queue is full");
 
@@ -66,6 +73,7 @@ public final class WritePipeline {
   private final Consumer<KeyValue> appliedRowListener;
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new LinkedHashSet<>();
+  private final Queue<WriteBatch> waitingLargeBatches = new ArrayDeque<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
   private final SequencedMap<WriteId, PendingWrite> unansweredWrites = new LinkedHashMap<>();
   private final PendingRows pendingRows = new PendingRows();
@@ -77,6 +85,7 @@ public final class WritePipeline {
   private boolean isPaused;
   private long nextEntryNs;
   private long iterationParsedBytes;
+  private long evaluatedStoredBytes;
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
@@ -90,6 +99,9 @@ public final class WritePipeline {
     List<Command> commands = List.of();
     @Nullable WriteBarrier barrier;
     PendingRows.@Nullable Reservation reservation;
+
+    /** Its part of {@link #evaluatedStoredBytes}. */
+    long storedBytes;
 
     WriteBatch(WriteQueues.LockSet locks, List<PendingWrite> writes) {
       this.locks = locks;
@@ -168,6 +180,14 @@ public final class WritePipeline {
       }
       startBatch(new WriteBatch(locks, writes));
     }
+    // One batch alone may exceed the limit.
+    for (WriteBatch next;
+        (next = waitingLargeBatches.peek()) != null
+            && (evaluatedStoredBytes == 0
+                || evaluatedStoredBytes + next.storedBytes <= MAX_EVALUATED_STORED_BYTES); ) {
+      evaluatedStoredBytes += next.storedBytes;
+      evaluateBatch(waitingLargeBatches.remove());
+    }
   }
 
   /**
@@ -183,6 +203,30 @@ public final class WritePipeline {
 
   private void startBatch(WriteBatch batch) {
     unproposedBatches.add(batch);
+    long storedBytes = 0;
+    for (PendingWrite write : batch.writes) {
+      storedBytes = Math.max(storedBytes, countDecodedBytes(write));
+    }
+    if (storedBytes < MIN_COUNTED_STORED_BYTES) {
+      evaluateBatch(batch);
+    } else {
+      batch.storedBytes = storedBytes;
+      waitingLargeBatches.add(batch);
+    }
+  }
+
+  /** Returns the length of the stored rows that the evaluation of {@code write} decodes. */
+  private long countDecodedBytes(PendingWrite write) {
+    long byteCount = 0;
+    for (WriteOperation operation : write.request.operations()) {
+      if (operation instanceof WriteOperation.Apply || BatchEvaluation.parsesStoredRow(operation)) {
+        byteCount += state.rows.getValueLength(operation.operand().key());
+      }
+    }
+    return byteCount;
+  }
+
+  private void evaluateBatch(WriteBatch batch) {
     long parsedBytes =
         new BatchEvaluation(
                 context,
@@ -199,6 +243,7 @@ public final class WritePipeline {
     if (isClosed) {
       return;
     }
+    evaluatedStoredBytes -= batch.storedBytes;
     batch.replies = evaluation.replies;
     batch.reservation = evaluation.reservation;
     batch.changedRows = evaluation.evaluator.getChangedRows();
