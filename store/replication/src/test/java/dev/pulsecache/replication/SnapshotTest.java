@@ -5,7 +5,9 @@ import static dev.pulsecache.replication.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.HeapBytes;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,6 +71,50 @@ class SnapshotTest extends GroupTestBase {
   }
 
   @Test
+  void slowTransferKeepsTheLeaderWithinItsDiskAllowance() throws IOException {
+    group.snapshotThresholdBytes = 1 << 20;
+    group.maxLogHeapBytes = Long.MAX_VALUE;
+    for (String id : List.of("a", "b")) {
+      group.startReplica(id, new FixedSizeStateMachine());
+    }
+    var follower =
+        new FixedSizeStateMachine() {
+          @Override
+          public void restoreSnapshot(InputStream input) throws IOException {
+            snapshotStarted.complete(null);
+            snapshotAllowed.join();
+            super.restoreSnapshot(input);
+          }
+        };
+    try {
+      group.startReplica("c", follower);
+      group.startAll();
+      group.makeLeader("a");
+      group.isolateReplica("c");
+      String value = "x".repeat(1 << 20);
+      group.writeValues(value, value, value, value);
+      waitUntil(() -> listFiles("a", "log-000000000[01]").findAny().isEmpty());
+      group.healPartition();
+      waitUntil(snapshotStarted::isDone);
+
+      group.writeValues(Collections.nCopies(20, value).toArray(String[]::new));
+
+      // The allowance is three snapshots and four thresholds.
+      waitUntil(() -> listFiles("a", ".*").mapToLong(File::length).sum() < 16 << 20);
+    } finally {
+      snapshotAllowed.complete(null);
+    }
+    long lastIndex = group.waitForLeader().stateMachine.getLastIndex();
+    waitUntil(() -> follower.getLastIndex() >= lastIndex);
+    waitUntil(() -> listFiles("a", "snapshot-\\d+").count() == 1);
+  }
+
+  private Stream<File> listFiles(String id, String namePattern) {
+    return Stream.of(
+        group.getDataDirectory(id).toFile().listFiles((_, name) -> name.matches(namePattern)));
+  }
+
+  @Test
   void followerThatIsCatchingUpNeedsNoSecondSnapshot() throws IOException {
     group.snapshotThresholdBytes = 64 * HeapBytes.getArrayBytes(256 << 10);
     group.maxLogHeapBytes = 96 * HeapBytes.getArrayBytes(256 << 10);
@@ -121,7 +167,7 @@ class SnapshotTest extends GroupTestBase {
   }
 
   /** Keeps no value, and has a snapshot of several chunks. */
-  private static final class FixedSizeStateMachine extends RecordingStateMachine {
+  private static class FixedSizeStateMachine extends RecordingStateMachine {
     @Override
     public synchronized void applyEntry(long term, long index, byte[] data) {
       super.applyEntry(term, index, new byte[0]);

@@ -236,10 +236,10 @@ public final class DataDirectory implements Closeable {
     return snapshot.withPath(target);
   }
 
-  /** Deletes the files that the snapshot of {@code generation} has superseded. */
-  public void deleteGenerationsBefore(long generation) throws IOException {
+  /** Deletes the files that the snapshot of {@code generation} has superseded, but one. */
+  public void deleteGenerationsBefore(long generation, @Nullable Path keptFile) throws IOException {
     for (Path file : listFiles(DATA_FILE_PATTERN)) {
-      if (parseGeneration(file) < generation) {
+      if (parseGeneration(file) < generation && !file.equals(keptFile)) {
         Files.deleteIfExists(file);
       }
     }

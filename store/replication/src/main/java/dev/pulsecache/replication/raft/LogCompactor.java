@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * take at most two thirds of {@link ReplicaSettings#maxLogHeapBytes} before a snapshot, and the
  * rest while that is written; see {@link #isFull}.
  *
+ * <p>A new snapshot would restart a follower's transfer, so it is postponed. If the log on disk
+ * then outgrows its allowance, snapshots go on, but the one in transfer is <i>pinned</i>: its file
+ * stays, and so do the entries after it in memory.
+ *
  * <p>MicroRaft's own snapshots block, count entries instead of bytes, and cannot be disabled. A
  * placeholder takes the place of each, which only truncates the log in memory and makes a real
  * snapshot due.
@@ -38,6 +42,13 @@ final class LogCompactor {
   private final long thresholdBytes;
   private final long maxHeapBytes;
   private long appliedBytes;
+
+  /** The length of the entries that were applied since the last snapshot began. */
+  private long diskBytes;
+
+  /** The heap bytes of the entries between the pinned snapshot and the last one. */
+  private long pinnedBytes;
+
   private boolean saving;
   private long catchUpIndex = NO_FOLLOWER;
   private @Nullable SnapshotFile damagedSnapshot;
@@ -58,6 +69,7 @@ final class LogCompactor {
 
   void countAppliedEntry(byte[] data) {
     appliedBytes += getHeapBytes(data);
+    diskBytes += data.length;
   }
 
   /**
@@ -82,8 +94,7 @@ final class LogCompactor {
 
   /**
    * Sets the match index of a follower that is loading the snapshot or the entries after it, or
-   * {@link #NO_FOLLOWER}. A new snapshot could restart its transfer, so it waits until the heap
-   * needs it.
+   * {@link #NO_FOLLOWER}. What it needs is kept until the log reaches its heap limit.
    */
   void setCatchUpIndex(long index) {
     catchUpIndex = index;
@@ -98,19 +109,31 @@ final class LogCompactor {
 
   /** Starts a snapshot if one is due. The state machine must be at {@code lastApplied}. */
   void compactIfDue(RaftCore.Log log, LogPosition lastApplied) {
+    if (saving) {
+      return;
+    }
+    unpinIfDue(log);
     SnapshotFile snapshot = storage.getSnapshot();
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
-    long limitBytes = Math.max(thresholdBytes, snapshot == null ? 0 : snapshot.sizeBytes() / 2);
+    long snapshotBytes = snapshot == null ? 0 : snapshot.sizeBytes();
+    long limitBytes = Math.max(thresholdBytes, snapshotBytes / 2);
     boolean due =
         (appliedBytes >= limitBytes && catchUpIndex == NO_FOLLOWER)
             || appliedBytes >= getMaxBytesBeforeSnapshot()
             || snapshotIndex < log.getSnapshotIndex()
             || (damagedSnapshot != null && damagedSnapshot.index() == snapshotIndex);
-    if (saving || !due || lastApplied.index() <= snapshotIndex) {
+    // The allowance is three snapshots and four thresholds, of which two are for the next segment.
+    boolean isDiskFull = (diskBytes - (isPinned() ? 0 : snapshotBytes)) / 2 >= thresholdBytes;
+    if (!(due || isDiskFull) || lastApplied.index() <= snapshotIndex) {
       return;
     }
+    if (!due && !isPinned() && catchUpIndex < snapshotIndex) {
+      storage.pinSnapshot();
+    }
     saving = true;
+    pinnedBytes += isPinned() ? appliedBytes : 0;
     appliedBytes = 0;
+    diskBytes = 0;
     List<LogEntry> laterEntries = log.listEntriesAfter(lastApplied.index());
     StateMachine.Snapshot view = stateMachine.captureSnapshot();
     storage.saveSnapshotInBackground(
@@ -120,8 +143,27 @@ final class LogCompactor {
         () -> {
           saving = false;
           view.release();
-          truncateLog(log, requireNonNull(storage.getSnapshot()));
+          if (!isPinned()) {
+            truncateLog(log, requireNonNull(storage.getSnapshot()));
+          }
         });
+  }
+
+  private boolean isPinned() {
+    return storage.getPinnedSnapshot() != null;
+  }
+
+  private void unpinIfDue(RaftCore.Log log) {
+    SnapshotFile pinned = storage.getPinnedSnapshot();
+    if (pinned != null
+        && (catchUpIndex >= pinned.index()
+            || pinnedBytes + appliedBytes >= getMaxBytesBeforeSnapshot()
+            || pinned.index() != log.getSnapshotIndex()
+            || pinned.equals(damagedSnapshot))) {
+      storage.unpinSnapshot();
+      pinnedBytes = 0;
+      truncateLog(log, requireNonNull(storage.getSnapshot()));
+    }
   }
 
   private void truncateLog(RaftCore.Log log, SnapshotFile snapshot) {

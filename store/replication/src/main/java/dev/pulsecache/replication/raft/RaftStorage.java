@@ -1,5 +1,7 @@
 package dev.pulsecache.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.DataDirectory;
@@ -45,6 +47,7 @@ final class RaftStorage implements RaftStore, Closeable {
   private LogWriter writer;
   private LogRecord.Vote vote;
   private @Nullable SnapshotFile snapshot;
+  private @Nullable SnapshotFile pinnedSnapshot;
   private int downloadedChunkCount;
   private long backlogBytes;
 
@@ -70,6 +73,34 @@ final class RaftStorage implements RaftStore, Closeable {
   /** Returns the newest durable snapshot. */
   @Nullable SnapshotFile getSnapshot() {
     return snapshot;
+  }
+
+  @Nullable SnapshotFile getPinnedSnapshot() {
+    return pinnedSnapshot;
+  }
+
+  /** Keeps the file of the newest snapshot, which a later one is about to supersede. */
+  void pinSnapshot() {
+    pinnedSnapshot = snapshot;
+  }
+
+  /** Deletes the pinned snapshot. A later one must be durable. */
+  void unpinSnapshot() {
+    Path file = requireNonNull(pinnedSnapshot).path();
+    pinnedSnapshot = null;
+    runner.runInBackground(
+        () -> {
+          Files.deleteIfExists(file);
+          return () -> {};
+        });
+  }
+
+  /** Returns the newest or the pinned snapshot, if one of them ends at {@code index}. */
+  @Nullable SnapshotFile findSnapshot(long index) {
+    if (snapshot != null && snapshot.index() == index) {
+      return snapshot;
+    }
+    return pinnedSnapshot != null && pinnedSnapshot.index() == index ? pinnedSnapshot : null;
   }
 
   /** Returns the index of the last entry that is durable, or a lower one after a download. */
@@ -237,9 +268,10 @@ final class RaftStorage implements RaftStore, Closeable {
     if (snapshot == null || snapshot.index() <= file.index()) {
       snapshot = file;
     }
+    Path keptFile = pinnedSnapshot == null ? null : pinnedSnapshot.path();
     runner.runInBackground(
         () -> {
-          directory.deleteGenerationsBefore(generation);
+          directory.deleteGenerationsBefore(generation, keptFile);
           return () -> {};
         });
   }

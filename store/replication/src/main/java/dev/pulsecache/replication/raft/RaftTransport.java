@@ -429,10 +429,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   private void sendSnapshotRequest(String peerId, InstallSnapshotRequest request) {
-    SnapshotFile snapshot = storage.getSnapshot();
-    if (snapshot == null
-        || snapshot.index() != request.getSnapshotIndex()
-        || !network.isWritable(peerId)) {
+    SnapshotFile snapshot = storage.findSnapshot(request.getSnapshotIndex());
+    if (snapshot == null || !network.isWritable(peerId)) {
       return; // MicroRaft retries, and LogCompactor replaces a placeholder by a file.
     }
     SendState sent = getSendState(peerId);

@@ -45,7 +45,7 @@ class StoredStateTest {
               10,
               output -> output.write(new byte[100])),
           generation);
-      directory.deleteGenerationsBefore(generation);
+      directory.deleteGenerationsBefore(generation, /* keptFile= */ null);
     }
     firstSyncMark = Files.readAllBytes(path.resolve("synced"));
     appendEntry(12, "second");
