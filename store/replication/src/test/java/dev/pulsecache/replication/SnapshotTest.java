@@ -80,7 +80,7 @@ class SnapshotTest extends GroupTestBase {
     var follower =
         new FixedSizeStateMachine() {
           @Override
-          public void restoreSnapshot(InputStream input) throws IOException {
+          public synchronized void restoreSnapshot(InputStream input) throws IOException {
             snapshotStarted.complete(null);
             snapshotAllowed.join();
             super.restoreSnapshot(input);
