@@ -49,6 +49,10 @@ import tools.jackson.databind.module.SimpleModule;
 /** An input outside the closed set is a miss that names the member and its declaration. */
 @ExtendWith(TestServices.Extension.class)
 class UnlistedInputTest {
+  /** Runs on other versions of PostgreSQL share the class path. */
+  private static final String RESOURCE_NAME =
+      "unlisted-input-" + ProcessHandle.current().pid() + ".txt";
+
   @RestController
   static class UntrackedController {
     private static final Logger logger = Logger.getLogger(UntrackedController.class.getName());
@@ -85,7 +89,7 @@ class UnlistedInputTest {
     @PulseCacheable
     @GetMapping("/untracked/resource")
     String readResource() throws IOException {
-      return new ClassPathResource("unlisted-input.txt").getContentAsString(UTF_8);
+      return new ClassPathResource(RESOURCE_NAME).getContentAsString(UTF_8);
     }
 
     @PulseCacheable(cacheAtCallers = true)
@@ -275,7 +279,7 @@ class UnlistedInputTest {
   void noticesChangedClassPathResource() throws Exception {
     Path file =
         Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI())
-            .resolve("unlisted-input.txt");
+            .resolve(RESOURCE_NAME);
     Files.writeString(file, "old");
     assertMiss("/untracked/resource", "readResource", "ClassPathResource");
 
