@@ -11,12 +11,10 @@ which is all that `pulse.has_ended` now compares.
 |---|---|
 | Grant the functions to a role for services | Rejected. Every application would need a further step, and those of the previous release would stop at the upgrade. |
 | Require a privilege to write | Rejected. A read-only service must advance the generation before it caches. |
-| A secret that the cluster shares with the database | Not built. Services of the previous release could not show it, so it needs a step that ends the upgrade. |
+| A secret that the cluster shares with the database | [Built later](postgres-reader-stops-commits.md). Services of the previous release cannot show it, so it begins with the finalization of the upgrade. |
 
 A second model tester broke the first version in four ways. Any role can create a temporary view of a table that it cannot read, so a view now counts only if its owner has the privilege. A writer that uses only a `SECURITY DEFINER` function
 was refused, and so was a first migration. And the lock was that of a table, which a database-wide `ANALYZE` also takes.
-
-**Open.** A role that may only read a tracked table can still do it, as an expected failure in `PostgresKnownIssuesTest` shows.
 
 **Tests.** `PrivilegeTest`. `StoreCopyTest.serverEndsTheWaitForAnotherAdvance` looks for the view's lock instead of the advisory one.
 

@@ -9,6 +9,10 @@ CREATE SEQUENCE IF NOT EXISTS pulse.lease_holder MINVALUE -1;
 
 -- The time of that advance, in milliseconds since 1970.
 CREATE SEQUENCE IF NOT EXISTS pulse.lease_start;
+
+-- The hash of the service key that came with that advance, or 0 if there was none.
+CREATE SEQUENCE IF NOT EXISTS pulse.service_key_hash MINVALUE -9223372036854775808 START 0;
+
 -- Its lock orders the advances. Any role could hold an advisory lock, and ANALYZE would lock a table.
 DO $$
 BEGIN
@@ -55,6 +59,7 @@ BEGIN
       ELSE greatest(lease_remaining_ms + lease_ms + slack_ms, 0) END
     INTO STRICT delay_ms FROM pulse.get_lease(), pulse.installation;
   IF delay_ms = 0 AND pulse.get_generation() = expected AND new_generation > expected THEN
+    PERFORM setval('pulse.service_key_hash', coalesce(pulse.hash_service_key(), 0));
     PERFORM setval('pulse.lease_holder', incarnation);
     PERFORM setval('pulse.lease_start', pulse.get_clock_ms());
     PERFORM setval('pulse.generation', new_generation);

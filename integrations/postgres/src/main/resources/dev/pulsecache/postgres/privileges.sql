@@ -30,8 +30,27 @@ CREATE OR REPLACE FUNCTION pulse.has_definer_privilege(role_id oid) RETURNS bool
     WHERE prosecdef AND CASE WHEN grantee = role_id THEN pulse.has_tracked_privilege(proowner) END)
 $$;
 
--- A wrong cluster or generation stops every tracked commit, so only the role of a service may set them.
+-- Of the secret that the cluster keeps in its store, or NULL if this transaction has not set one.
+CREATE OR REPLACE FUNCTION pulse.hash_service_key() RETURNS bigint LANGUAGE sql STABLE
+RETURN ('x' || encode(sha256(textsend(nullif(current_setting('pulse.service_key', true), ''))), 'hex'))::bit(64)::bigint;
+
+-- A wrong cluster or generation stops every tracked commit, so only a service may set them. It shows
+-- the service key. Until a service has done so, any role that a service could use is accepted.
 CREATE OR REPLACE FUNCTION pulse.check_service_role() RETURNS void LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+  key_hash bigint := (SELECT last_value FROM pulse.service_key_hash);
+BEGIN
+  IF key_hash = 0 THEN
+    PERFORM pulse.check_tracked_privilege();
+  ELSIF key_hash IS DISTINCT FROM pulse.hash_service_key() AND NOT EXISTS (SELECT FROM pg_roles
+      WHERE pg_has_role(session_user, oid, 'MEMBER') AND has_sequence_privilege(oid, 'pulse.generation', 'UPDATE')) THEN
+    RAISE EXCEPTION 'role % has not shown the service key of the cluster to which the database is attached', session_user
+      USING ERRCODE = 'insufficient_privilege',
+        HINT = 'If that cluster has lost its key, run "pulse postgres detach" and "pulse postgres attach".';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.check_tracked_privilege() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF pulse.has_tracked_privilege(quote_ident(session_user)::regrole) THEN
     RETURN;

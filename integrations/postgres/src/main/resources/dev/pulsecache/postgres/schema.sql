@@ -84,9 +84,10 @@ END $$;
 -- A database that was restored from "pg_dump --schema-only" has the tables without their rows.
 INSERT INTO pulse.binding SELECT (SELECT cluster_id FROM pulse.installation), true
   WHERE NOT EXISTS (SELECT FROM pulse.binding);
--- No store covers an advanced generation of a new source_id, and TRUNCATE keeps the sequence.
+-- No store covers an advanced generation of a new source_id, and TRUNCATE keeps the sequences.
 SELECT setval(seqrelid, seqstart, false) FROM pg_sequence
-  WHERE seqrelid = to_regclass('pulse.generation') AND NOT EXISTS (SELECT FROM pulse.installation);
+  WHERE seqrelid IN (to_regclass('pulse.generation'), to_regclass('pulse.service_key_hash'))
+    AND NOT EXISTS (SELECT FROM pulse.installation);
 INSERT INTO pulse.installation (source_id, is_detached) SELECT pulse.generate_id(), NOT is_enforced
   FROM pulse.binding WHERE NOT EXISTS (SELECT FROM pulse.installation);
 

@@ -152,7 +152,7 @@ BEGIN
   ELSIF pulse.is_nested_trigger() THEN
     PERFORM pulse.queue_commit_check();
     RETURN NULL;
-  ELSIF binding.cluster_id IS NULL THEN
+  ELSIF binding.cluster_id IS NULL AND binding.is_enforced THEN
     PERFORM pulse.bind_cluster(id, 0) FROM pulse.get_receipt_cluster_id() AS id WHERE pulse.has_receipt(id);
     SELECT * INTO binding FROM pulse.binding;
   END IF;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.postgres.barrier.Changes;
 import dev.pulsecache.postgres.generation.Generation;
 import dev.pulsecache.postgres.generation.GenerationSequence;
+import dev.pulsecache.postgres.generation.ServiceKey;
 import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.postgres.session.Session;
 import dev.pulsecache.postgres.store.WriteIntent;
@@ -121,7 +122,8 @@ final class InstallationTest extends TrackerTestBase {
     assertUncacheable(createPriceQuery(1), "7", UnsavedReason.DATABASE_DETACHED);
     new GenerationSequence(
             Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"), 0)
-        .advanceGeneration(connection, 0, Generation.INITIAL, new Generation(2, 2));
+        .advanceGeneration(
+            connection, ServiceKey.NONE, 0, Generation.INITIAL, new Generation(2, 2));
     connection.setAutoCommit(true);
     assertThat(Generation.fetch(connection)).isEqualTo(Generation.INITIAL);
     String identitySql = "SELECT (source_id, binding) FROM pulse.installation, pulse.binding";

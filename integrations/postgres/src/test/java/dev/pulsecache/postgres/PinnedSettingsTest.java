@@ -107,6 +107,16 @@ final class PinnedSettingsTest extends TrackerTestBase {
   }
 
   @Test
+  void doesNotCacheWhileOnlyTheRunningServerHasEventTriggersOff() throws SQLException {
+    assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 17);
+    executeSql(connection, "ALTER DATABASE postgres RESET event_triggers");
+    reloadConfiguration("SET event_triggers = off");
+    executeSql(connection, "ALTER SYSTEM RESET event_triggers");
+
+    assertMissMessage(addQueryScript(tracker, BYTES_SQL), "event_triggers is off");
+  }
+
+  @Test
   void doesNotCacheUntilSettingIsPinned() throws SQLException {
     executeSql(connection, "ALTER DATABASE postgres RESET bytea_output");
     int script = addQueryScript(tracker, BYTES_SQL);

@@ -167,20 +167,23 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "The database cannot tell a role that reads a tracked table from a read-only service",
+      value = "Until a service has shown its key, the database cannot tell a reader from a service",
       withExceptions = AssertionError.class)
-  void commitsAfterReadOnlyRoleAdvancesGeneration() throws SQLException {
-    cacheQuery(createPriceQuery(1));
-    commitSql("CREATE ROLE analyst; GRANT SELECT ON prices TO analyst");
+  void commitsAfterReadOnlyRoleBindsUnusedDatabase() throws SQLException {
+    DataSource dataSource = StoreCopyTest.createDatabase(connection, "unused");
+    try (Connection session = dataSource.getConnection();
+        var writer = new PostgresTracker(dataSource)) {
+      executeSql(session, "CREATE ROLE analyst; GRANT SELECT ON prices TO analyst");
 
-    executeSql(
-        connection,
-        """
-        BEGIN; SET LOCAL SESSION AUTHORIZATION analyst; SELECT pulse.advance_generation(0, 0);
-        SELECT pulse.advance_generation(pulse.get_generation(), pulse.get_generation() + 1); COMMIT
-        """);
+      executeSql(session, "SET SESSION AUTHORIZATION analyst; SELECT pulse.bind_cluster(1, 0)");
 
-    assertThatCode(() -> commitSql("DELETE FROM prices")).doesNotThrowAnyException();
+      assertThatCode(
+              () ->
+                  writer.runTransaction(
+                      cluster.getInstance(WRITER),
+                      other -> executeSql(other, "DELETE FROM prices")))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.pulsecache.postgres.generation.GenerationGuard;
 import dev.pulsecache.postgres.generation.GenerationRenewer;
 import dev.pulsecache.postgres.generation.GenerationSequence;
 import dev.pulsecache.postgres.generation.RecoveryEpoch;
+import dev.pulsecache.postgres.generation.ServiceKey;
 import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.postgres.store.StoreAccess;
 import java.sql.SQLException;
@@ -93,6 +94,7 @@ public final class CommitGuard {
 
   private void overtakeCopies(GenerationSequence sequence, Generation recorded, long deadlineNs) {
     Generation next = guard.overtakeCopies(sequence.sourceId(), recorded, deadlineNs);
+    ServiceKey key = ServiceKey.fetch(store, sequence.sourceId(), deadlineNs);
     for (Generation current = recorded; ; ) {
       guard.checkCovered(sequence.sourceId(), current, deadlineNs);
       if (current.number() >= next.number()) {
@@ -102,7 +104,8 @@ public final class CommitGuard {
       long incarnation = RecoveryEpoch.fetchIncarnation(store, deadlineNs);
       GenerationSequence.Advance advance =
           updateSequence(
-              connection -> sequence.advanceGeneration(connection, incarnation, expected, next));
+              connection ->
+                  sequence.advanceGeneration(connection, key, incarnation, expected, next));
       current = advance.recorded();
       if (current.equals(expected)) {
         if (advance.delayMs() == 0) {

@@ -178,12 +178,13 @@ public final class GenerationRenewer {
       return false;
     }
     long incarnation = lease.fetchIncarnation(getDeadlineNs());
+    ServiceKey key = ServiceKey.fetch(store, observation.sourceId, getDeadlineNs());
     Generation recorded =
         useConnection(
                 connection ->
                     observation
                         .getSequence()
-                        .advanceGeneration(connection, incarnation, expected, stored))
+                        .advanceGeneration(connection, key, incarnation, expected, stored))
             .recorded();
     if (recorded.number() <= lastRecorded.number()
         || !checkRecorded(observation.sourceId, recorded)) {

@@ -18,7 +18,7 @@ public record GenerationSequence(long sourceId, long clusterId) {
 
   /** Reports {@code expected} if the database is not attached. */
   public Advance advanceGeneration(
-      Connection connection, long incarnation, Generation expected, Generation next)
+      Connection connection, ServiceKey key, long incarnation, Generation expected, Generation next)
       throws SQLException {
     // Services also commit on a schema without leases, on which they cache nothing.
     String call =
@@ -29,9 +29,10 @@ public record GenerationSequence(long sourceId, long clusterId) {
                 .formatted(expected.encode(), next.encode());
     connection.setAutoCommit(false);
     // The pool's sessions may be read-only or serializable, and a synchronous standby may be down.
-    Connections.executeSql(
+    key.executeWithKey(
         connection,
-        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '1s'");
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE",
+        "SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '1s'");
     try (Statement statement = connection.createStatement()) {
       // One round trip, so that a pause of this process cannot keep the lock of the advance.
       statement.execute(

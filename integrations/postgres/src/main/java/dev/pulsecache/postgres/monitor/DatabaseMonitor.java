@@ -7,6 +7,7 @@ import dev.pulsecache.postgres.barrier.BlockWriter;
 import dev.pulsecache.postgres.barrier.CommitGuard;
 import dev.pulsecache.postgres.generation.GenerationGuard;
 import dev.pulsecache.postgres.generation.GenerationRenewer;
+import dev.pulsecache.postgres.generation.ServiceKey;
 import dev.pulsecache.postgres.generation.StoreLease;
 import dev.pulsecache.postgres.jdbc.Connections;
 import dev.pulsecache.postgres.jdbc.Connections.SqlCloseable;
@@ -525,10 +526,14 @@ public final class DatabaseMonitor implements AutoCloseable {
       throws UncacheableException {
     try {
       // The sessions of a reader may be read-only by default. Open DDL locks the row.
-      Connections.executeSql(
-          connection,
-          "SET TRANSACTION READ WRITE; SET LOCAL lock_timeout = '1s'; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
-              .formatted(registerIfCurrent(queries, database), getLeaseMs(), database.sourceId()));
+      ServiceKey.fetch(
+              store, database.sourceId(), store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS)
+          .executeWithKey(
+              connection,
+              "SET TRANSACTION READ WRITE; SET LOCAL lock_timeout = '1s'",
+              "SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
+                  .formatted(
+                      registerIfCurrent(queries, database), getLeaseMs(), database.sourceId()));
     } catch (SQLException e) {
       logger.warn("Cannot attach the database to this cluster: {}", e.toString());
     }

@@ -7,6 +7,7 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.runtime.integration.ExternalReads;
 import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
@@ -68,6 +69,10 @@ public final class StoreAccess {
 
   public long getMonotonicNs() {
     return instance.getMonotonicNs();
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return client.getClusterVersion();
   }
 
   public boolean isFailing() {
