@@ -5,7 +5,10 @@
 - **Cause:** A superseded disk reset its commit index, since the record might have come with a foreign disk.
 - **Fix:** The index stays if the sync record exposes the disk, because such a record has not come with it.
 - **Test:** `RollbackTest.oneCurrentRecordExposesARollbackAfterAReboot`
-- **Cost:** None.
+- **Sibling, found by a model tester:** The record's checksum covered the directory id, so a current record beside an empty disk counted for nothing, and two old copies served 10 of 50 rows. The id keeps a new store from
+  reading an earlier one's records. A record of another directory now counts once a peer knows a start of that replica, because each start replaces such a record before it is announced
+  (`currentRecordBesideAnEmptyDiskExposesARollback`, `newGroupIgnoresTheRecordsOfAnEarlierOne`).
+- **Cost:** A replacement on a host with another store's record waits for `accept-loss` if no majority is running and that record's index is beyond every log.
 
 ## Fewer than three current records of five
 

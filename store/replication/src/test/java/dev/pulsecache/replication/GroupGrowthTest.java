@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -53,6 +56,27 @@ class GroupGrowthTest extends GroupTestBase {
       writer.waitForProgress();
       writer.verifyReplicas();
     }
+  }
+
+  @Test
+  void addedMembersExposeCopiesFromBeforeTheGrowth() throws IOException {
+    finalizeUpgrade();
+    group.stopAll();
+    Map<String, Path> copies = new HashMap<>();
+    for (Member member : group.getMembers()) {
+      copies.put(member.id(), group.backUpDisk(member.id()));
+    }
+    addMembers();
+    group.startAll();
+    group.writeValues("acknowledged");
+    group.stopAll();
+    for (String id : copies.keySet()) {
+      group.rebootHost(id);
+      group.restoreDisk(id, copies.get(id));
+      SyncRecord.deleteRecord(group.getSyncRecordFile(id), group.getDataDirectory(id));
+    }
+
+    group.assertRefusalToRun();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,32 @@ class RollbackTest extends GroupTestBase {
     rollBack(/* currentRecordIds= */ List.of("e"));
 
     assertRefusalUntilTheLossIsAccepted();
+  }
+
+  @Test
+  void currentRecordBesideAnEmptyDiskExposesARollback() throws IOException {
+    writeAndStop();
+    rebootHosts();
+
+    rollBack(/* currentRecordIds= */ List.of("e"));
+    group.eraseDisk("e");
+
+    assertRefusalUntilTheLossIsAccepted();
+  }
+
+  @Test
+  void newGroupIgnoresTheRecordsOfAnEarlierOne() throws IOException {
+    group.writeValues(Collections.nCopies(20, "first").toArray(String[]::new));
+    writeAndStop();
+    for (String id : IDS) {
+      group.eraseDisk(id);
+    }
+
+    group.startAll();
+    group.stopAll();
+    group.startAll();
+
+    group.waitForValues();
   }
 
   @Test

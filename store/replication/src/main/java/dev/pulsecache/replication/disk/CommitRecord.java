@@ -1,6 +1,5 @@
 package dev.pulsecache.replication.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,52 +9,61 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import java.util.Objects;
 
 /**
  * A replica's commit index, in a file beside its {@link SyncRecord}. A sync record exposes only its
  * own disk, which the group must survive. A commit index beyond every log exposes the whole group.
  *
- * <p>The file is never synced, because any earlier version is true as well. Its checksum covers the
- * directory id, so it says nothing about another store's log.
+ * <p>The file is never synced, because any earlier version is true as well. It has a hash of the
+ * directory id, because the record of another directory may be left from another store.
  */
 public final class CommitRecord {
-  private static final int FILE_BYTES = Integer.BYTES + Long.BYTES;
+  /** What the file holds. */
+  public record Content(long index, boolean isOfThisDirectory) {
+    public static final Content EMPTY = new Content(0, /* isOfThisDirectory= */ true);
+  }
+
+  private static final int FILE_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
 
   private final Path file;
-  private final String directoryId;
+  private final int directoryHash;
 
   public CommitRecord(Path syncRecordFile, Path dataDirectory) throws IOException {
     file = getFile(syncRecordFile);
-    directoryId = String.valueOf(DataDirectory.readDirectoryId(dataDirectory));
+    directoryHash = Objects.hashCode(DataDirectory.readDirectoryId(dataDirectory));
   }
 
   static Path getFile(Path syncRecordFile) {
     return Path.of(syncRecordFile + ".committed");
   }
 
-  /** Returns 0 if the file is missing, damaged or of another directory. */
-  public long readIndex() throws IOException {
+  /** Returns {@link Content#EMPTY} if the file is missing or damaged. */
+  public Content readContent() throws IOException {
     ByteBuffer content =
         ByteBuffer.wrap(Files.isReadable(file) ? Files.readAllBytes(file) : new byte[0]);
     if (content.remaining() != FILE_BYTES) {
-      return 0;
+      return Content.EMPTY;
     }
     long index = content.getLong(Integer.BYTES);
-    return content.equals(encodeIndex(index)) ? index : 0;
+    int hash = content.getInt(Integer.BYTES + Long.BYTES);
+    return content.equals(encodeContent(index, hash))
+        ? new Content(index, hash == directoryHash)
+        : Content.EMPTY;
   }
 
   public void writeIndex(long index) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      channel.write(encodeIndex(index), 0);
+      channel.write(encodeContent(index, directoryHash), 0);
     } catch (NoSuchFileException _) {
       // The next write of the sync record creates the directory again.
     }
   }
 
-  private ByteBuffer encodeIndex(long index) {
-    var checksum = new CRC32C();
-    checksum.update((directoryId + " " + index).getBytes(UTF_8));
-    return ByteBuffer.allocate(FILE_BYTES).putInt((int) checksum.getValue()).putLong(index).flip();
+  private static ByteBuffer encodeContent(long index, int directoryHash) {
+    ByteBuffer content =
+        ByteBuffer.allocate(FILE_BYTES).putInt(0).putLong(index).putInt(directoryHash).flip();
+    return content.putInt(
+        0, SegmentFormat.computeChecksum(content.slice(Integer.BYTES, FILE_BYTES - Integer.BYTES)));
   }
 }

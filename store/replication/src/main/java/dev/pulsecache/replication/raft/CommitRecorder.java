@@ -16,14 +16,36 @@ final class CommitRecorder {
   private long writtenIndex;
   private boolean isWriting;
 
+  /** The index that the record has for another data directory, or 0. */
+  private long otherIndex;
+
   /** Records nothing if the replica has no sync record. */
   CommitRecorder(ReplicaSettings settings, TaskRunner runner) throws IOException {
     Path syncRecordFile = settings.syncRecordFile();
     this.runner = runner;
     record =
         syncRecordFile == null ? null : new CommitRecord(syncRecordFile, settings.dataDirectory());
-    index = record == null ? 0 : record.readIndex();
-    writtenIndex = index;
+    CommitRecord.Content content =
+        record == null ? CommitRecord.Content.EMPTY : record.readContent();
+    writtenIndex = content.index();
+    index = content.isOfThisDirectory() ? writtenIndex : 0;
+    otherIndex = writtenIndex - index;
+  }
+
+  /**
+   * Counts the index that was recorded for a directory that the present one has replaced. Call it
+   * only if the replica has run in this group, so that the record is not an earlier store's.
+   */
+  void adoptIndexOfOtherDirectory() {
+    index = Math.max(index, otherIndex);
+  }
+
+  /**
+   * Call it before the peers know this start, so that no later one adopts an earlier store's index.
+   */
+  void replaceRecordOfOtherDirectory() {
+    otherIndex = 0;
+    setIndex(index);
   }
 
   long getIndex() {

@@ -24,9 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param syncRecord the comparison of the local data with its sync record
  * @param peers the statuses of the other members that have answered
+ * @param addedPeers those of configured members that the local data does not count. They are no
+ *     voters, but may expose it as a copy from before the growth.
  */
 record DiskEvidence(
-    ReplicaStatus local, Comparison syncRecord, List<ReplicaStatus> peers, int memberCount) {
+    ReplicaStatus local,
+    Comparison syncRecord,
+    List<ReplicaStatus> peers,
+    List<ReplicaStatus> addedPeers,
+    int memberCount) {
   enum Verdict {
     CURRENT,
     /** The data is part of the group's history, but may lack entries that it had acknowledged. */
@@ -77,13 +83,22 @@ record DiskEvidence(
 
   /** Returns the members that conflict with another, each with the ids of those others. */
   List<String> listConflictingIds() {
-    return streamMembers()
-        .filter(member -> member.conflictsWithAny(streamMembers().toList()))
+    return listConflictingIds(streamMembers().toList());
+  }
+
+  /** Like {@link #listConflictingIds()}, but includes the added members. */
+  List<String> listAllConflictingIds() {
+    return listConflictingIds(Stream.concat(streamMembers(), addedPeers.stream()).toList());
+  }
+
+  private static List<String> listConflictingIds(List<ReplicaStatus> members) {
+    return members.stream()
+        .filter(member -> member.conflictsWithAny(members))
         .map(
             member ->
                 member.getMemberId()
                     + " with "
-                    + streamMembers()
+                    + members.stream()
                         .filter(member::conflictsWith)
                         .map(ReplicaStatus::getMemberId)
                         .sorted()
@@ -103,6 +118,15 @@ record DiskEvidence(
         .mapToLong(peer -> peer.peerIndexes().getIndex(own.memberId()))
         .max()
         .orElse(0);
+  }
+
+  /** Returns whether the replica has run in the group of its peers, on whichever disk. */
+  boolean isKnownMember() {
+    return peers.stream()
+        .anyMatch(
+            peer ->
+                peer.hasHistory()
+                    && peer.registration().findStartIdOf(local.registration()) != null);
   }
 
   /** Decides whether the data belongs to the group's history, however much of its end it lacks. */
@@ -139,8 +163,7 @@ record DiskEvidence(
     if (!local.conflictsWithAny(peers)) {
       return Verdict.CURRENT;
     }
-    return syncRecord.exposesData()
-            && local.conflictsWithAny(peers.stream().filter(this::isTrusted).toList())
+    return syncRecord.exposesData() && isRefutedBy(peers.stream().filter(this::isTrusted).toList())
         ? Verdict.SUPERSEDED
         : Verdict.CONFLICTING;
   }
@@ -149,16 +172,20 @@ record DiskEvidence(
     if (majorities.stream().noneMatch(local::conflictsWithAny)) {
       boolean isContested =
           majorities.stream()
-              .anyMatch(majority -> peers.stream().anyMatch(peer -> mayBeNewer(peer, majority)));
+              .anyMatch(
+                  majority ->
+                      Stream.concat(peers.stream(), addedPeers.stream())
+                          .anyMatch(peer -> mayBeNewer(peer, majority)));
       return isContested ? Verdict.CONFLICTING : Verdict.CURRENT;
     }
-    return majorities.stream()
-            .allMatch(
-                majority ->
-                    local.conflictsWithAny(majority)
-                        && (syncRecord == Comparison.DATA_FORKED || !mayBeNewer(local, majority)))
+    return majorities.stream().allMatch(this::isRefutedBy)
         ? Verdict.SUPERSEDED
         : Verdict.CONFLICTING;
+  }
+
+  private boolean isRefutedBy(List<ReplicaStatus> members) {
+    return local.conflictsWithAny(members)
+        && (syncRecord == Comparison.DATA_FORKED || !mayBeNewer(local, members));
   }
 
   /**

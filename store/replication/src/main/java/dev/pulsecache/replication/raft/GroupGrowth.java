@@ -3,6 +3,7 @@ package dev.pulsecache.replication.raft;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Decides when a replica counts the members that its configuration has added. It does no I/O.
@@ -55,6 +56,15 @@ final class GroupGrowth {
   /** Records the status of a peer that is configured with the same members. */
   void recordStatus(ReplicaStatus peer, long tick) {
     reports.put(peer.registration().memberId(), new Report(peer, tick));
+  }
+
+  /** Returns the last status of each of {@code addedIds} that has sent one, however old. */
+  List<ReplicaStatus> listStatuses(List<String> addedIds) {
+    return addedIds.stream()
+        .map(reports::get)
+        .filter(Objects::nonNull)
+        .map(Report::status)
+        .toList();
   }
 
   /**

@@ -391,7 +391,17 @@ final class RecoveryGate {
 
   private DiskEvidence collectEvidence() {
     return new DiskEvidence(
-        getLocalStatus(), syncRecord, recovery.getResponses(), peerIds.size() + 1);
+        getLocalStatus(),
+        syncRecord,
+        recovery.getResponses(),
+        growth.listStatuses(listAddedIds()),
+        peerIds.size() + 1);
+  }
+
+  private List<String> listAddedIds() {
+    return network.getMemberIds().stream()
+        .filter(id -> !directory.getMemberIds().contains(id))
+        .toList();
   }
 
   private @Nullable List<ReplicaStatus> findQuorum() {
@@ -406,7 +416,11 @@ final class RecoveryGate {
   private void finishRound() throws IOException {
     IncarnationHandshake.Phase previousPhase = registration.getPhase();
     DiskEvidence evidence = collectEvidence();
-    conflicts = evidence.listConflictingIds();
+    // An added member's leftover disk is no obstacle unless it has led to that verdict.
+    conflicts =
+        lastVerdict == DiskEvidence.Verdict.CONFLICTING
+            ? evidence.listAllConflictingIds()
+            : evidence.listConflictingIds();
     // While a verified replica waits, the operator may restore its peers' directories.
     if (previousPhase == IncarnationHandshake.Phase.UNVERIFIED
         || (previousPhase == IncarnationHandshake.Phase.VERIFIED
@@ -474,6 +488,7 @@ final class RecoveryGate {
     versions.confirmDirectoryVersion();
     storage.prepareStart(newIds, keepsProof && isProven());
     registration.announceStartIds(newIds);
+    commits.replaceRecordOfOtherDirectory();
     storage.recordStart(previousIds, !directory.isComplete() && !recovery.isGroupEmpty());
     if (isProven()) {
       recordProof();
@@ -482,7 +497,11 @@ final class RecoveryGate {
 
   private void verifyLocalData(DiskEvidence evidence) throws IOException {
     List<String> answeringIds = evidence.peers().stream().map(ReplicaStatus::getMemberId).toList();
-    if (!answeringIds.containsAll(contestingIds)) {
+    boolean awaitsAddedPeer =
+        tickCount <= JOINT_START_WAIT_TICKS
+            && evidence.addedPeers().size() < listAddedIds().size()
+            && evidence.peers().stream().noneMatch(ReplicaStatus::recovered);
+    if (awaitsAddedPeer || !answeringIds.containsAll(contestingIds)) {
       return;
     }
     lastVerdict = evidence.decideVerdict();
@@ -522,6 +541,9 @@ final class RecoveryGate {
         directory.writeStartIds(new StartIds(ids.localIds(), Map.of()));
       }
       versions.discardDirectoryVersion();
+    }
+    if (evidence.isKnownMember()) {
+      commits.adoptIndexOfOtherDirectory();
     }
     registration.markVerified();
   }

@@ -97,14 +97,36 @@ class DiskEvidenceTest {
                 createMembers(Origin.EMPTY, Host.REBOOTED))
             .flatMap(List::stream)
             .toList();
+    int upToDateCount = timeline.size.finalCount - timeline.laggingCount;
     for (List<Member> members :
-        listCombinations(timeline, options, prefix -> isCurrent(prefix.getFirst()))) {
+        listCombinations(
+            timeline,
+            options,
+            prefix ->
+                prefix.size() != upToDateCount
+                    || prefix.stream().anyMatch(DiskEvidenceTest::isCurrent))) {
       var shard = new ModelShard(timeline, members);
 
       shard.runRounds(shard.replicas.reversed());
 
       assertThat(findLoss(shard)).as("%s", members).isNull();
     }
+  }
+
+  /** The operator would then accept the loss with the earlier copy. */
+  @Test
+  void copyThatIsBehindItsRecordDoesNotYieldToAnEarlierCopy() {
+    var shard =
+        new ModelShard(
+            new ModelTimeline(Size.THREE, /* hasRestarts= */ true, /* laggingCount= */ 0),
+            List.of(
+                new Member(Origin.OLD_LOG, Host.RECORD_AHEAD, /* isSilent= */ false),
+                new Member(Origin.OLD_START, Host.REBOOTED, /* isSilent= */ false),
+                new Member(Origin.EMPTY, Host.REBOOTED, /* isSilent= */ false)));
+
+    shard.runRounds(shard.replicas);
+
+    assertThat(shard.replicas.getFirst().isSuperseded).isFalse();
   }
 
   @Test
@@ -165,9 +187,11 @@ class DiskEvidenceTest {
       shard.runRounds(replicas);
       if ((isAmbiguous(timeline, members) || blocksGrowth(timeline, members))
           && !replicas.stream().allMatch(Replica::isRunning)) {
-        for (Replica replica : shard.replicas.subList(0, timeline.size.finalCount)) {
+        for (Replica replica : shard.replicas) {
           if (!isCurrent(replica.member) && !replica.isRunning()) {
-            replica.disk.memberCount = timeline.size.finalCount;
+            if (shard.replicas.indexOf(replica) < timeline.size.finalCount) {
+              replica.disk.memberCount = timeline.size.finalCount;
+            }
             replica.emptyDisk();
           }
         }
@@ -201,7 +225,6 @@ class DiskEvidenceTest {
     return members.stream().filter(member -> member.host() == Host.RUNNING).count()
             <= voterCount / 2
         && members.stream()
-            .limit(voterCount)
             .anyMatch(
                 member -> {
                   boolean isTrusted = member.host() != Host.RECORD_MISSING;

@@ -151,13 +151,16 @@ final class ModelShard {
           status,
           member.host.getComparison(),
           peers.stream().map(peer -> peer.status).toList(),
+          growth.listStatuses(MEMBER_IDS.subList(disk.memberCount, replicas.size())),
           disk.memberCount);
     }
 
     private List<String> listVoterIds() {
-      return List.of("a", "b", "c", "d", "e").subList(0, disk.memberCount);
+      return MEMBER_IDS.subList(0, disk.memberCount);
     }
   }
+
+  private static final List<String> MEMBER_IDS = List.of("a", "b", "c", "d", "e");
 
   final List<Replica> replicas = new ArrayList<>();
 
