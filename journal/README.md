@@ -81,6 +81,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [What limits the holiday peak](holiday-capacity.md)
 - [A tenth of the holiday peak on 45 machines](holiday-tenth.md)
 - [The holiday peak on 450 machines](holiday-full-size.md)
+- [A tenth of the holiday peak on slow hosts](slow-fleet.md)
 
 ## Leader failover
 
@@ -124,6 +125,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Links: flushes, clock and TLS provider](links.md)
 - [Batching a link's writes](write-batching.md)
 - [Fewer packets between hosts](packets.md)
+- [Fewer wake-ups and log entries on real machines](paced-polls.md)
 - [HTTP server](http-server.md)
 - [Many event loops on few cores](core-sharing.md)
 - [JVM settings for 100 processes on one machine](jvm-settings.md)
