@@ -1,7 +1,5 @@
 package dev.pulsecache.store.term;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.determinism.ApplicationCode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,11 +64,15 @@ final class ProcessInputs {
     Queue<Class<?>> pendingTypes = new ArrayDeque<>(List.of(root));
     for (Class<?> type; (type = pendingTypes.poll()) != null; ) {
       ClassModel model = parseClass(type);
+      if (model == null) {
+        scan.addUnknownInput();
+        continue;
+      }
       model.methods().forEach(method -> method.code().ifPresent(scan::addCalls));
       for (PoolEntry entry : model.constantPool()) {
         if (entry instanceof MethodHandleEntry handle) {
           scan.addCall(handle.reference(), /* name= */ null);
-        } else if (entry instanceof ClassEntry reference) {
+        } else if (entry instanceof ClassEntry reference && !reference.asSymbol().isArray()) {
           String name = reference.asInternalName().replace('/', '.');
           // The first test avoids loading the classes of libraries.
           Class<?> next =
@@ -94,10 +96,11 @@ final class ProcessInputs {
     }
   }
 
-  private static ClassModel parseClass(Class<?> type) throws IOException {
+  /** Returns null if the loader has defined the class without a class file. */
+  private static @Nullable ClassModel parseClass(Class<?> type) throws IOException {
     String path = "/" + type.getName().replace('.', '/') + ".class";
-    try (InputStream input = requireNonNull(type.getResourceAsStream(path), path)) {
-      return PARSER.parse(input.readAllBytes());
+    try (InputStream input = type.getResourceAsStream(path)) {
+      return input == null ? null : PARSER.parse(input.readAllBytes());
     }
   }
 
@@ -126,8 +129,12 @@ final class ProcessInputs {
     } else if (PROPERTY_READ.matcher(member).matches()) {
       addValues("property ", System.getProperties(), name);
     } else if (FILE_READ.matcher(member).matches()) {
-      inputs.put("files", UUID.randomUUID().toString());
+      addUnknownInput();
     }
+  }
+
+  private void addUnknownInput() {
+    inputs.put("unknown", UUID.randomUUID().toString());
   }
 
   private void addValues(String prefix, Map<?, ?> values, @Nullable String name) {

@@ -20,6 +20,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,20 @@ final class ValueVersionTest {
     assertThat(readInputs(BranchReader.class)).containsKey("property user.dir");
     assertThat(readInputs(ReferenceReader.class)).hasSameSizeAs(System.getenv());
     assertThat(readInputs(PlanFileReader.class)).isNotEqualTo(readInputs(PlanFileReader.class));
+  }
+
+  /** The name of an array of such a class has no package either. */
+  @Test
+  void readsAnEnumOfTheUnnamedPackage() throws Exception {
+    Path source = Files.writeString(directory.resolve("Tier.java"), "enum Tier { FREE }");
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", source.toString()))
+        .isZero();
+
+    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      assertThat(readInputs(loader.loadClass("Tier"))).isEmpty();
+    }
   }
 
   private static Map<String, String> readInputs(Class<?> application) throws IOException {
