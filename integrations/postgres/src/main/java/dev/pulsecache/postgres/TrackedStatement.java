@@ -207,6 +207,7 @@ final class TrackedStatement extends JdbcProxy {
   /** Returns null, without running the query, if it cannot be tracked. */
   private @Nullable Object executeTracked(
       ReadContext context, Method method, String sql, int argumentCount) throws SQLException {
+    isResultTracked = true; // Also for a miss, whose result must behave the same.
     try (var _ = PostgresTracker.startRead(context)) {
       if (statement instanceof CallableStatement
           || statement.getResultSetConcurrency() != ResultSet.CONCUR_READ_ONLY
@@ -238,7 +239,6 @@ final class TrackedStatement extends JdbcProxy {
     try {
       result =
           invokeMethod(target, method, preparedSql == null ? new Object[] {sql} : new Object[0]);
-      isResultTracked = true;
       InternalQueries.checkSession(target);
       tracker.confirmSession(session);
       connection.recordVerification(context, session);
