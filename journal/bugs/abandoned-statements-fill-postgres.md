@@ -12,6 +12,7 @@
 - **Rejected:** `statement_timeout` or `client_connection_check_interval` needs two more round trips per poll, and a pooler would leave
   the setting in another client's session. `Statement.setQueryTimeout` makes the statement wait for its cancel request, for 10 s if the
   server is unreachable, and occupies the timer that the driver shares with the application.
-- **Remainder:** Behind a pooler, a poll that waits for an exclusive lock on the schema `pulse` still keeps its session.
-- **Test:** `BackgroundStatementTest`; both cases fail without the fix.
+- **Second fix:** A model tester showed that behind PgBouncer the polls still left 28 sessions in 30 s, while `VACUUM FULL pulse.installation` was queued. The poll now
+  sets a `lock_timeout` of 1.5 s in the round trip of its query, and `pulse.has_ended` has one. With `preferQueryMode=simple` the poll's setting ends before its query.
+- **Test:** `BackgroundStatementTest`; its cases fail without the fix.
 - **Cost:** One connection for the cancel request after each timeout.

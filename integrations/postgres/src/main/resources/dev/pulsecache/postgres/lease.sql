@@ -36,7 +36,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   duration_ms CONSTANT bigint := 5000;
 BEGIN
-  LOCK pulse.installation IN ACCESS SHARE MODE; -- DROP SCHEMA locks it first, and must not deadlock.
+  LOCK pulse.installation IN ACCESS SHARE MODE; -- DROP SCHEMA usually locks it first.
   lease_remaining_ms := duration_ms
     + least((SELECT last_value FROM pulse.lease_start) - pulse.get_clock_ms(), 0);
   lease_holder := (SELECT last_value FROM pulse.lease_holder);

@@ -202,7 +202,7 @@ END $$;
 -- visible. An id that the server has not assigned was lost in a crash. A standby fails, as it cannot
 -- assign an id. system_id is a start id or, in a block of version 2 or 3, a system identifier.
 CREATE OR REPLACE FUNCTION pulse.has_ended(system_id bigint, id xid8, includes_earlier boolean)
-RETURNS boolean LANGUAGE plpgsql AS $$
+RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1500ms' AS $$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RAISE EXCEPTION 'pulse.has_ended needs a new transaction, because an old id hides later ones';

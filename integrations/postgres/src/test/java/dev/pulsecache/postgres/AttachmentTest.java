@@ -40,7 +40,7 @@ final class AttachmentTest extends TrackerTestBase {
   void cachesDatabaseBesideCloneWithItsOwnInstallation() throws SQLException {
     var databases = StoreCopyTest.createClonedDatabase(connection, "market");
     try (Connection session = databases.getLast().getConnection()) {
-      executeSql(session, "DROP SCHEMA pulse CASCADE");
+      executeSql(session, TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA pulse CASCADE");
       executeSql(session, "UPDATE prices SET cents = 7");
       PostgresSchema.trackTable(session, "prices", List.of("id"));
     }

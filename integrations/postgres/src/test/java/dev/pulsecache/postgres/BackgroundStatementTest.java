@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.postgres.session.InternalQueries;
+import dev.pulsecache.postgres.session.Session;
+import dev.pulsecache.store.StoreCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -35,6 +38,19 @@ final class BackgroundStatementTest extends TrackerTestBase {
               Connections.queryBoolean(
                   observer,
                   "NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'abandoned')"));
+    }
+  }
+
+  /** A pooler would drop the cancel request. */
+  @Test
+  void serverEndsLockWaitOfPoll() throws SQLException {
+    executeSql(connection, "BEGIN; LOCK pulse.installation");
+
+    try (Connection poller = server.openConnection()) {
+      poller.setNetworkTimeout(Runnable::run, (int) StoreCluster.TIMEOUT.toMillis());
+      assertThatThrownBy(() -> Session.fetchInBackground(new InternalQueries(poller, 0)))
+          .hasMessageContaining("lock timeout");
+      assertThat(executeSql(poller, "SHOW lock_timeout")).isEqualTo("0");
     }
   }
 

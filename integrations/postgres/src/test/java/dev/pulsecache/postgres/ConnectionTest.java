@@ -143,6 +143,19 @@ final class ConnectionTest extends TrackerTestBase {
   }
 
   @Test
+  void resultOfUncacheableQueryNamesItsStatement() {
+    SqlFunction<String> query =
+        session -> {
+          try (Statement statement = session.createStatement()) {
+            return String.valueOf(
+                statement.executeQuery("SELECT now()").getStatement().equals(statement));
+          }
+        };
+
+    assertThat(cluster.call(READER, SCRIPT, addFallbackScript(tracker, query))).isEqualTo("true");
+  }
+
+  @Test
   void everyWayToCommitPassesTheBarrier() throws SQLException {
     commitSql(
         "CREATE FUNCTION add_cent() RETURNS void LANGUAGE sql AS 'UPDATE prices SET cents = cents + 1'");
@@ -212,7 +225,7 @@ final class ConnectionTest extends TrackerTestBase {
 
   @Test
   void worksWithoutTheSchema() throws SQLException {
-    executeSql(connection, "DROP SCHEMA pulse CASCADE");
+    executeSql(connection, TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA pulse CASCADE");
     Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
     writer.setAutoCommit(false);
     executeSql(writer, UPDATE);

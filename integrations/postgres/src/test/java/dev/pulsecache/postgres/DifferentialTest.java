@@ -55,7 +55,7 @@ final class DifferentialTest extends TrackerTestBase {
     for (Connection session : sessions) {
       session.close();
     }
-    executeSql(connection, "DROP SCHEMA pulse, tenant CASCADE");
+    executeSql(connection, TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA pulse, tenant CASCADE");
   }
 
   @ParameterizedTest

@@ -337,7 +337,8 @@ final class InstallationTest extends TrackerTestBase {
   void refusesRoleThatCannotCreateEventTriggers() throws SQLException {
     executeSql(
         connection,
-        "DROP SCHEMA pulse CASCADE; CREATE ROLE owner; GRANT CREATE ON DATABASE postgres TO owner; SET ROLE owner");
+        TestSql.DEFER_DEADLOCK_CHECK
+            + "DROP SCHEMA pulse CASCADE; CREATE ROLE owner; GRANT CREATE ON DATABASE postgres TO owner; SET ROLE owner");
 
     assertThatThrownBy(() -> PostgresSchema.installSchema(connection))
         .hasMessageContainingAll("permission denied", "as a superuser")
@@ -349,7 +350,9 @@ final class InstallationTest extends TrackerTestBase {
   @Test
   void refusesPublicationOfAllTablesUnlessAllowed() throws Exception {
     executeSql(
-        connection, "DROP SCHEMA pulse CASCADE; CREATE PUBLICATION everything FOR ALL TABLES");
+        connection,
+        TestSql.DEFER_DEADLOCK_CHECK
+            + "DROP SCHEMA pulse CASCADE; CREATE PUBLICATION everything FOR ALL TABLES");
     try (AutoCloseable _ = () -> executeSql(connection, "DROP PUBLICATION everything")) {
       assertThatThrownBy(() -> PostgresSchema.installSchema(connection))
           .hasMessageContainingAll("publication everything", "pulse.allow_publication")
@@ -364,7 +367,10 @@ final class InstallationTest extends TrackerTestBase {
   }
 
   private void installVersion(int version) throws IOException, SQLException {
-    executeSql(connection, "DROP SCHEMA pulse CASCADE; ALTER DATABASE postgres RESET ALL");
+    executeSql(
+        connection,
+        TestSql.DEFER_DEADLOCK_CHECK
+            + "DROP SCHEMA pulse CASCADE; ALTER DATABASE postgres RESET ALL");
     connection.close();
     connection = server.openConnection(); // Earlier versions pinned no setting.
     try (InputStream script =

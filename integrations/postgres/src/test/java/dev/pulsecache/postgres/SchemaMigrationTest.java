@@ -30,7 +30,9 @@ final class SchemaMigrationTest extends TrackerTestBase {
   void dropExtensionSchema() throws SQLException {
     connection.close();
     try (Connection installer = server.openConnection()) {
-      executeSql(installer, "DROP SCHEMA IF EXISTS pulse, extensions CASCADE");
+      executeSql(
+          installer,
+          TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA IF EXISTS pulse, extensions CASCADE");
     }
   }
 
@@ -317,7 +319,7 @@ final class SchemaMigrationTest extends TrackerTestBase {
   void cachesNothingWhileTransactionFromBeforeInstallationIsOpen(String earlySql, String lateSql)
       throws SQLException {
     commitSql("CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE prices ADD mood mood DEFAULT 'sad'");
-    commitSql("DROP SCHEMA pulse CASCADE");
+    commitSql(TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA pulse CASCADE");
     executeSql(connection, "CREATE TABLE log ()");
     executeSql(connection, "BEGIN;" + earlySql);
     try (Connection installer = server.openConnection()) {

@@ -17,6 +17,12 @@ import java.util.StringJoiner;
 import java.util.UUID;
 
 final class TestSql {
+  /**
+   * Precedes {@code DROP SCHEMA pulse}, which locks the schema's relations in no fixed order. In a
+   * deadlock with a tracker's background statement, that statement then fails, and is repeated.
+   */
+  static final String DEFER_DEADLOCK_CHECK = "SET LOCAL deadlock_timeout = '1min';";
+
   private TestSql() {}
 
   /** Runs {@code sql} and returns the first value of its first statement, or "none". */

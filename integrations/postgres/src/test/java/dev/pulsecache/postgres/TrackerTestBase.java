@@ -140,7 +140,8 @@ abstract class TrackerTestBase {
     try (Connection installer = server.openConnection()) {
       executeSql(
           installer,
-          """
+          TestSql.DEFER_DEADLOCK_CHECK
+              + """
         DROP SCHEMA IF EXISTS pulse, public CASCADE;
         CREATE SCHEMA public;
         CREATE TABLE prices (id int PRIMARY KEY, category text, cents int);

@@ -484,7 +484,7 @@ public final class DatabaseMonitor implements AutoCloseable {
                 connection, LOCK_WAITERS_SQL, StalledCommits.STALL_THRESHOLD_NS);
     try {
       var queries = new InternalQueries(connection, 0);
-      Session session = Session.fetch(queries);
+      Session session = Session.fetchInBackground(queries);
       if (session.isStandby()) {
         return false;
       }

@@ -78,6 +78,20 @@ public record Session(
 
   /** Fetches it without an error in the server's log if the schema is missing. */
   public static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
+    return fetch(queries, "", List.of());
+  }
+
+  /**
+   * Makes the server end a wait for a lock, since a pooler drops the cancel request of a timeout.
+   */
+  public static Session fetchInBackground(InternalQueries queries)
+      throws SQLException, UncacheableException {
+    return fetch(queries, "SELECT set_config('lock_timeout', '1500ms', true);", List.of(_ -> {}));
+  }
+
+  private static Session fetch(
+      InternalQueries queries, String prefixSql, List<InternalQueries.RowReader> prefixReaders)
+      throws SQLException, UncacheableException {
     var hasRoleHash = new AtomicBoolean(); // Version 6 lacks it.
     queries.execute(
         "SELECT to_regproc('pulse.get_lease') IS NULL, to_regproc('pulse.hash_roles') IS NOT NULL",
@@ -90,8 +104,11 @@ public record Session(
               hasRoleHash.set(row.getBoolean(2));
             }));
     List<Session> sessions = new ArrayList<>();
+    var readers = new ArrayList<>(prefixReaders);
+    readers.add(row -> sessions.add(readRow(row)));
     queries.execute(
-        "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
+        prefixSql
+            + "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
             + (hasRoleHash.get() ? ROLE_HASH_SQL : "0")
             + " AS role_hash, "
             + PREPARED_IDS_SQL
@@ -101,7 +118,7 @@ public record Session(
             + queries.isAutoCommit()
             + ")",
         List.of(),
-        List.of(row -> sessions.add(readRow(row))));
+        readers);
     return sessions.getFirst();
   }
 
