@@ -19,6 +19,7 @@ final class TrustedCalls {
         TtlCache.class.getName() + ".**",
         // The runtime reads the clock that injects faults on a handler's thread.
         "dev.pulsecache.bench.process.**",
+        PutLog.class.getName() + ".**",
         PutFunction.class.getName() + ".capturedSlots",
         WorkloadSchema.class.getName() + ".*");
   }
