@@ -32,10 +32,18 @@ public final class JvmCommand {
   /**
    * Smaller compilations, started sooner, for processes that outnumber the cores. They save a third
    * of the compiler's CPU time, and cost a saturated gateway 7% of its throughput.
+   *
+   * <p>The scaling applies to every threshold, so those of C2 are four times their defaults. Lower
+   * ones make C2 compile code that only a start or a fault runs, from a short profile. See
+   * journal/request-cpu.md.
    */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
           "-XX:CompileThresholdScaling=0.25",
+          "-XX:Tier4InvocationThreshold=20000",
+          "-XX:Tier4MinInvocationThreshold=2400",
+          "-XX:Tier4CompileThreshold=60000",
+          "-XX:Tier4BackEdgeThreshold=160000",
           "-XX:MaxInlineLevel=5",
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
