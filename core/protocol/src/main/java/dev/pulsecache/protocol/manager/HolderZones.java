@@ -36,10 +36,9 @@ final class HolderZones {
 
   void tick(long nowNs) {
     // An instance may have only two callers, whose delay says little about its own zone.
-    String ownZoneName = manager.zoneSource.get();
     domainsByName.forEach(
         (zoneName, domain) -> {
-          if (!zoneName.equals(ownZoneName)) {
+          if (!manager.isOwnZone(zoneName)) {
             var _ = domain.tryImpair(nowNs);
           }
         });

@@ -100,6 +100,11 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     zoneSource = source;
   }
 
+  /** Returns whether this process is known to be in the zone {@code zoneName}. */
+  public final boolean isOwnZone(String zoneName) {
+    return zoneName.equals(zoneSource.get());
+  }
+
   /** Returns false at an origin, which has no zone and serves all zones alike. */
   final boolean isOtherZone(String zoneName) {
     String ownZoneName = zoneSource.get();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A domain becomes <i>suspect</i> at a slow round trip, and any timely one clears that. It
  * becomes <i>impaired</i> once it has stayed suspect, provided that few of its siblings are suspect
- * and that one of them has been fast meanwhile. Otherwise the cause is congestion or this process
+ * and that one of them has been fast meanwhile, and provided that its round trips are several times those of the others. Otherwise the cause is congestion or this process
  * itself, and a reaction would only add misses.
  *
  * <p>One fast round trip ends the impairment. A process that has become slow itself never has one,
@@ -24,6 +24,9 @@ public final class FailureDomain {
 
   /** Older observations, slow or fast, say nothing about the present. */
   private static final long OBSERVATION_LIFETIME_NS = 4_000_000_000L;
+
+  /** The least ratio of an impaired domain's round trips to the median of its timely siblings. */
+  private static final int MIN_ROUND_TRIP_RATIO = 3;
 
   private static final long REVIEW_DURATION_NS = 1_000_000_000;
   private static final long NO_REVIEW = Long.MIN_VALUE;
@@ -65,7 +68,12 @@ public final class FailureDomain {
   private @Nullable Object lastSlowSource;
   private long lastSlowNs = Long.MIN_VALUE;
   private long lastTimelyNs = Long.MIN_VALUE;
+  private long lastTimelyRoundTripNs;
   private long lastFastNs = Long.MIN_VALUE;
+
+  /** The shortest round trip since the suspicion began. It has no bound for a silent domain. */
+  private long minSlowRoundTripNs = Long.MAX_VALUE;
+
   private long nextComparisonNs = Long.MIN_VALUE;
   private int comparisonCount;
   private long outageEndNs = Long.MIN_VALUE;
@@ -106,6 +114,7 @@ public final class FailureDomain {
     boolean isFast = roundTripNs < FAST_ROUND_TRIP_NS;
     if (isTimely) {
       lastTimelyNs = nowNs;
+      lastTimelyRoundTripNs = roundTripNs;
     }
     if (isFast) {
       lastFastNs = nowNs;
@@ -115,6 +124,7 @@ public final class FailureDomain {
     }
     if (!isTimely) {
       recordDelay(source, nowNs - roundTripNs, nowNs);
+      minSlowRoundTripNs = Math.min(minSlowRoundTripNs, roundTripNs);
     } else if (!isImpaired()) {
       state = State.HEALTHY;
     }
@@ -162,6 +172,7 @@ public final class FailureDomain {
     if (isFirst) {
       state = State.SUSPECT;
       suspicionStartNs = nowNs;
+      minSlowRoundTripNs = Long.MAX_VALUE;
       if (kind == Kind.ZONE) {
         probe.run();
       }
@@ -177,13 +188,28 @@ public final class FailureDomain {
         || !isInMinority(nowNs)) {
       return false;
     }
-    if (siblings.stream().noneMatch(sibling -> sibling.lastFastNs > nowNs - halfNs)) {
+    if (siblings.stream().noneMatch(sibling -> sibling.lastFastNs > nowNs - halfNs)
+ || minSlowRoundTripNs < MIN_ROUND_TRIP_RATIO * computeSiblingRoundTripNs(nowNs)) {
       probeNextSibling(nowNs);
     } else if (observationCount >= kind.minObservationCount
         && nowNs - suspicionStartNs >= kind.minSuspicionNs) {
       state = State.IMPAIRED;
     }
     return isImpaired();
+  }
+
+  /**
+   * Returns the upper median of the timely siblings' recent round trips, or 0. One fast sibling
+   * proves little, because a slow host still reaches its own processes at once.
+   */
+  private long computeSiblingRoundTripNs(long nowNs) {
+    long[] roundTripsNs =
+        siblings.stream()
+            .filter(sibling -> !sibling.isSuspect(nowNs) && sibling.lastTimelyNs > nowNs - OBSERVATION_LIFETIME_NS)
+            .mapToLong(sibling -> sibling.lastTimelyRoundTripNs)
+            .sorted()
+            .toArray();
+    return roundTripsNs.length == 0 ? 0 : roundTripsNs[roundTripsNs.length / 2];
   }
 
   /** Impairs the domain without a comparison, because an enclosing one is impaired. */

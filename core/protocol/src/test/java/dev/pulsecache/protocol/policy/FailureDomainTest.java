@@ -154,6 +154,21 @@ class FailureDomainTest {
     }
   }
 
+  /** Domain 1 has a process on this host. */
+  @ParameterizedTest
+  @CsvSource({"110, 90, false", "110, 10, true", "300, 90, true"})
+  void onlyADomainThatIsMuchSlowerThanMostIsImpaired(
+      int suspectMs, int siblingMs, boolean isExpectedImpaired) {
+    List<Integer> transitsMs = List.of(suspectMs, 0, siblingMs);
+    for (Kind kind : Kind.values()) {
+      createDomains(kind, 3);
+
+      recordTransits(5000, index -> transitsMs.get(index) * 1_000_000L);
+
+      assertThat(domains.getFirst().isImpaired()).isEqualTo(isExpectedImpaired);
+    }
+  }
+
   @Test
   void slowZoneStaysImpairedWhileOthersAreTimely() {
     createDomains(Kind.ZONE, 3);

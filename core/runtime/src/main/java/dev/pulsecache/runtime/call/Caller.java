@@ -51,7 +51,7 @@ public final class Caller {
 
   final TransitMonitor transitMonitor = new TransitMonitor();
   final Set<Connection> connections = new LinkedHashSet<>();
-  private final ZoneHealth zoneHealth = new ZoneHealth(connections);
+  private final ZoneHealth zoneHealth;
   final Set<Connection> storeConnections = new LinkedHashSet<>();
 
   /** The connections with something outstanding. A tick may append to it. */
@@ -77,6 +77,7 @@ public final class Caller {
     this.transport = transport;
     this.manager = manager;
     this.clock = clock;
+    this.zoneHealth = new ZoneHealth(connections, manager::isOwnZone);
     this.auditor = new Auditor(manager, clock, random);
     this.random = random;
     this.clockMonitor = new ClockMonitor(clock);

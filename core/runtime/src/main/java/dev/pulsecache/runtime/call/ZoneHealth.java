@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,11 +30,13 @@ public final class ZoneHealth {
   private static final long IDLE_PROBE_INTERVAL_NS = 2_000_000_000;
 
   private final Set<Connection> connections;
+  private final Predicate<String> isOwnZone;
   private final Map<String, Zone> zonesByName = new ConcurrentSkipListMap<>();
   private final List<Zone> zones = new ArrayList<>();
   private final List<FailureDomain> domains = new ArrayList<>();
 
-  ZoneHealth(Set<Connection> connections) {
+  ZoneHealth(Set<Connection> connections, Predicate<String> isOwnZone) {
+    this.isOwnZone = isOwnZone;
     this.connections = connections;
   }
 
@@ -100,7 +103,8 @@ public final class ZoneHealth {
     }
 
     private void tick(long nowNs) {
-      if (domain.tryImpair(nowNs)) {
+      // The own zone is slow when it is busy or cold, and every call would then miss in another.
+      if (!isOwnZone.test(name) && domain.tryImpair(nowNs)) {
         // The answers tell a slow peer, whose entries must migrate, from a silent one.
         streamIdleConnections().toList().forEach(Connection::sendPing);
       }

@@ -47,6 +47,15 @@ final class ReadReplay {
 
   private static final double MAX_LATENCY_LIMIT_NS = 10e9;
 
+  /**
+   * From this share of failed reads at the source, the other gateways stay saturated without a
+   * third of their clients, so whatever this gateway answers is a gain. Towards that share, the
+   * target rate falls to its minimum, and the least latency limit rises to the following.
+   */
+  private static final double SATURATED_FAILED_SHARE = 1.0 / 3;
+
+  private static final double SATURATED_LATENCY_LIMIT_NS = 500e6;
+
   /** The late share of a timely step, beyond that of the source's misses. */
   private static final double INITIAL_EXCESS_LATE_SHARE = 0.02;
 
@@ -131,10 +140,15 @@ final class ReadReplay {
     sourceFailedShare =
         (double) Math.max(0, sample.unansweredCount() - firstSample.unansweredCount())
             / (double) Math.max(1, readCount);
-    targetRatePerS =
+    double fullRatePerS =
         TARGET_RATE_SHARE * (double) readCount * 1e9 / (double) Math.max(1, sampledDurationNs);
-    minRatePerS = Math.clamp(targetRatePerS, QUIET_MIN_RATE_PER_S, BUSY_MIN_RATE_PER_S);
+    minRatePerS = Math.clamp(fullRatePerS, QUIET_MIN_RATE_PER_S, BUSY_MIN_RATE_PER_S);
+    targetRatePerS = fullRatePerS * (1 - getSourceSaturation());
     ratePerS = Math.max(ratePerS, minRatePerS);
+  }
+
+  private double getSourceSaturation() {
+    return Math.min(1, sourceFailedShare / SATURATED_FAILED_SHARE);
   }
 
   /** Returns whether the gateway has proved itself, or the source has no reads to prove it with. */
@@ -147,7 +161,7 @@ final class ReadReplay {
     double doublingCount =
         Math.max(0, (double) (nowNs - joinStartNs) / LIMIT_DOUBLING_INTERVAL_NS - 1);
     latencyLimitNs =
-        Math.min(MAX_LATENCY_LIMIT_NS, ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount));
+        Math.clamp(ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount), SATURATED_LATENCY_LIMIT_NS * getSourceSaturation(), MAX_LATENCY_LIMIT_NS);
     while (!recentReads.isEmpty()
         && (recentReads.element().latencyNs < latencyLimitNs
             || (double) (nowNs - recentReads.element().startNs) >= latencyLimitNs)) {

@@ -66,6 +66,14 @@ class ReadReplayTest implements Clock {
     assertThat(maxRunningCount).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "20, true", "40, true"})
+  void slowGatewayIsReadySoonOnlyIfTheSourceFailsManyReads(
+      int sourceFailedPercent, boolean isExpectedToComplete) {
+    assertThat(runReplay(ANSWER, 0, sourceFailedPercent, 200, 5000))
+        .isEqualTo(isExpectedToComplete);
+  }
+
   @Test
   void completesInTheEndIfTheGatewayIsMerelySlow() {
     assertThat(runReplay(ANSWER, 0, 0, 1000, 120_000)).isTrue();
