@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A domain becomes <i>suspect</i> at a slow round trip, and any timely one clears that. It
  * becomes <i>impaired</i> once it has stayed suspect, provided that few of its siblings are suspect
- * and that one of them has been fast meanwhile, and provided that its round trips are several times those of the others. Otherwise the cause is congestion or this process
- * itself, and a reaction would only add misses.
+ * and that one of them has been fast meanwhile, and provided that its round trips are several times
+ * those of the others. Otherwise the cause is congestion or this process itself, and a reaction
+ * would only add misses.
  *
  * <p>One fast round trip ends the impairment. A process that has become slow itself never has one,
  * so an impaired domain that answers is also compared with its siblings again every second.
@@ -189,7 +190,7 @@ public final class FailureDomain {
       return false;
     }
     if (siblings.stream().noneMatch(sibling -> sibling.lastFastNs > nowNs - halfNs)
- || minSlowRoundTripNs < MIN_ROUND_TRIP_RATIO * computeSiblingRoundTripNs(nowNs)) {
+        || minSlowRoundTripNs < MIN_ROUND_TRIP_RATIO * computeSiblingRoundTripNs(nowNs)) {
       probeNextSibling(nowNs);
     } else if (observationCount >= kind.minObservationCount
         && nowNs - suspicionStartNs >= kind.minSuspicionNs) {
@@ -205,7 +206,10 @@ public final class FailureDomain {
   private long computeSiblingRoundTripNs(long nowNs) {
     long[] roundTripsNs =
         siblings.stream()
-            .filter(sibling -> !sibling.isSuspect(nowNs) && sibling.lastTimelyNs > nowNs - OBSERVATION_LIFETIME_NS)
+            .filter(
+                sibling ->
+                    !sibling.isSuspect(nowNs)
+                        && sibling.lastTimelyNs > nowNs - OBSERVATION_LIFETIME_NS)
             .mapToLong(sibling -> sibling.lastTimelyRoundTripNs)
             .sorted()
             .toArray();

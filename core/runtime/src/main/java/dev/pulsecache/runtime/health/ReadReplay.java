@@ -161,7 +161,10 @@ final class ReadReplay {
     double doublingCount =
         Math.max(0, (double) (nowNs - joinStartNs) / LIMIT_DOUBLING_INTERVAL_NS - 1);
     latencyLimitNs =
-        Math.clamp(ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount), SATURATED_LATENCY_LIMIT_NS * getSourceSaturation(), MAX_LATENCY_LIMIT_NS);
+        Math.clamp(
+            ReadSampler.LATE_READ_NS * Math.pow(2, doublingCount),
+            SATURATED_LATENCY_LIMIT_NS * getSourceSaturation(),
+            MAX_LATENCY_LIMIT_NS);
     while (!recentReads.isEmpty()
         && (recentReads.element().latencyNs < latencyLimitNs
             || (double) (nowNs - recentReads.element().startNs) >= latencyLimitNs)) {
