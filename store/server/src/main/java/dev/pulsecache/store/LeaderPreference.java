@@ -13,11 +13,14 @@ import java.util.function.Predicate;
  * can spread leaders over machines and zones. A handover delays writes while every grant is
  * reclaimed, so it needs a stable target on another host or in another zone, and is rate-limited. A
  * warm leader also waits until the target has run its {@code LeaderWarmUp}. A leader whose cache is
- * in use waits until the last fault is well over.
+ * in use waits until the last fault is well over, and one with a large cache stays.
  */
 final class LeaderPreference {
   /** With more grants, the cache is in use. */
   private static final int MAX_GRANT_COUNT = 1000;
+
+  /** With more grants, a handover fails requests. See journal/bugs/voluntary-handovers.md. */
+  private static final int MAX_MOVED_GRANT_COUNT = 100_000;
 
   private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_INTERVAL_NS = TimeUnit.MINUTES.toNanos(2);
@@ -99,6 +102,7 @@ final class LeaderPreference {
     updateLoadedWait(readyFollowerIds.size() >= shard.replicas().size() - 1, isPossible, nowNs);
     if (!isPossible
         || nowNs < nextHandoverNs
+        || grantCount > MAX_MOVED_GRANT_COUNT
         || (grantCount > MAX_GRANT_COUNT && nowNs < nextLoadedHandoverNs)) {
       return false;
     }

@@ -28,6 +28,11 @@ final class LeaderPreferenceTest {
   }
 
   @Test
+  void leaderWithALargeCacheStays() {
+    assertThat(listHandoverSeconds("host-b", 100_001)).isEmpty();
+  }
+
+  @Test
   void leaderWhoseCacheIsInUseStaysWhileAnotherReplicaIsDown() {
     ReplicaConfig local = createReplica("local", "host-b");
     var shard =
