@@ -2,7 +2,7 @@ package dev.pulsecache.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.LossAcceptance;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -84,6 +84,30 @@ class RollbackTest extends GroupTestBase {
     assertRefusalUntilTheLossIsAccepted();
   }
 
+  /** The record is later than its data, as in a snapshot of two volumes. */
+  @Test
+  void newGroupIgnoresTheRecordThatCameWithAnEarlierOnesDisk() throws IOException {
+    group.writeValues(Collections.nCopies(20, "first").toArray(String[]::new));
+    writeAndStop();
+    Path earlierDisk = oldDisks.get("e");
+    backUp(List.of("e"));
+    for (String id : IDS) {
+      group.eraseDisk(id);
+    }
+    group.startAll();
+    group.writeValues("new");
+    group.waitForValues("new");
+    group.stopAll();
+    group.restoreDisk("e", earlierDisk);
+    for (Path file : listRecordFiles("e")) {
+      Files.write(file, oldRecords.get(file));
+    }
+
+    group.startAll();
+
+    group.waitForValues("new");
+  }
+
   @Test
   void newGroupIgnoresTheRecordsOfAnEarlierOne() throws IOException {
     group.writeValues(Collections.nCopies(20, "first").toArray(String[]::new));
@@ -132,13 +156,21 @@ class RollbackTest extends GroupTestBase {
     assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
   }
 
-  @Test
-  void copyOfADirectoryRepeatsNoAcceptanceOfALoss() throws IOException {
+  /** If it is withdrawn, the replicas catch up on other directories, which lack the token. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfADirectoryRepeatsNoAcceptanceOfALoss(boolean isWithdrawn) throws IOException {
     group.stopAll();
     for (String id : IDS) {
-      DataDirectory.recordLossAcceptance(group.getDataDirectory(id));
+      Path currentDisk = group.backUpDisk(id);
+      var acceptance = new LossAcceptance(group.getSyncRecordFile(id), group.getDataDirectory(id));
+      acceptance.createFiles();
+      assertThat(acceptance.isValid()).isTrue();
+      backUp(List.of(id));
+      if (isWithdrawn) {
+        group.restoreDisk(id, currentDisk);
+      }
     }
-    backUp(IDS);
     group.startAll();
     writeAndStop();
 

@@ -6,6 +6,7 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.LossAcceptance;
 import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -122,14 +123,14 @@ final class DataCheck {
 
   private @Nullable Problem findProblem(ClusterConfig config, ReplicaConfig replica) {
     try {
-      if (DataDirectory.hasLossAcceptance(replica.dataDirectory())) {
+      Path recordFile = SyncRecordLocation.getFile(config, replica, state);
+      if (new LossAcceptance(recordFile, replica.dataDirectory()).isValid()) {
         return null;
       }
       Problem problem = findLocationProblem(replica);
       if (problem != null) {
         return problem;
       }
-      Path recordFile = SyncRecordLocation.getFile(config, replica, state);
       return switch (SyncRecord.compareWithData(recordFile, replica.dataDirectory())) {
         case CONSISTENT -> null;
         case RECORD_MISSING -> new Problem(replica, "lacks its sync record " + recordFile, false);

@@ -11,6 +11,7 @@ import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.config.yaml.YamlFiles;
 import dev.pulsecache.config.yaml.YamlNode;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.LossAcceptance;
 import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,8 +171,9 @@ final class DataLocations {
   }
 
   /** Lets a stopped replica start on its directory, whatever is known against it. */
-  void acceptLoss(ReplicaConfig replica) throws IOException {
-    DataDirectory.recordLossAcceptance(replica.dataDirectory());
+  void acceptLoss(ClusterConfig config, ReplicaConfig replica) throws IOException {
+    new LossAcceptance(SyncRecordLocation.getFile(config, replica, state), replica.dataDirectory())
+        .createFiles();
     if (DataDirectory.isInitialized(replica.dataDirectory())) {
       recordDirectory(replica, /* isCreated= */ true);
     }

@@ -300,7 +300,7 @@ public final class LocalCluster implements AutoCloseable {
                     .formatted(shard.index()));
           }
           for (ReplicaConfig replica : local) {
-            locations.acceptLoss(replica);
+            locations.acceptLoss(config, replica);
           }
           return true;
         });

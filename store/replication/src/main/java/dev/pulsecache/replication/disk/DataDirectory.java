@@ -131,19 +131,6 @@ public final class DataDirectory implements Closeable {
     syncPath(path);
   }
 
-  /**
-   * Makes the stopped replica in {@code path} accept a loss, until it has caught up or its host
-   * reboots.
-   */
-  public static void recordLossAcceptance(Path path) throws IOException {
-    createDirectoryDurably(path);
-    LossAcceptance.createFiles(path);
-  }
-
-  public static boolean hasLossAcceptance(Path path) throws IOException {
-    return LossAcceptance.isValid(path);
-  }
-
   /** Returns the file whose presence says that this replica has lost its data or never had any. */
   private Path getIncompleteMarker() {
     return resolveFile(INCOMPLETE_FILE_NAME);
@@ -158,7 +145,6 @@ public final class DataDirectory implements Closeable {
     if (Files.deleteIfExists(getIncompleteMarker())) {
       syncPath(path);
     }
-    LossAcceptance.deleteFiles(path);
   }
 
   /** Returns whether files were ever moved aside, which shows that the group had data. */

@@ -84,6 +84,14 @@ public final class SyncRecord implements Closeable {
   }
 
   /**
+   * Returns the start number in {@code file}, or 0 if it is no record for the directory's group.
+   */
+  public static long readStartNumber(Path file, Path dataDirectory) throws IOException {
+    SyncPosition recorded = readPosition(file, DataDirectory.readGroupId(dataDirectory));
+    return recorded == null ? 0 : recorded.startNumber();
+  }
+
+  /**
    * Copies {@code source} if it records a later sync for the group of {@code dataDirectory}. It
    * replaces a missing record only if it covers the data's latest start.
    */

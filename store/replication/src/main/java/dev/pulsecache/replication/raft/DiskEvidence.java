@@ -3,6 +3,7 @@ package dev.pulsecache.replication.raft;
 import dev.pulsecache.replication.disk.SyncRecord.Comparison;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -120,13 +121,18 @@ record DiskEvidence(
         .orElse(0);
   }
 
-  /** Returns whether the replica has run in the group of its peers, on whichever disk. */
-  boolean isKnownMember() {
+  /**
+   * Returns whether the peers know a start of this replica, and none after {@code startNumber}. A
+   * sync record with that number is then not left from an earlier store.
+   */
+  boolean isLatestStart(long startNumber) {
     return peers.stream()
-        .anyMatch(
-            peer ->
-                peer.hasHistory()
-                    && peer.registration().findStartIdOf(local.registration()) != null);
+        .filter(ReplicaStatus::hasHistory)
+        .map(peer -> peer.registration().findStartIdOf(local.registration()))
+        .filter(Objects::nonNull)
+        .max(UUID::compareTo)
+        .filter(id -> id.getMostSignificantBits() <= startNumber)
+        .isPresent();
   }
 
   /** Decides whether the data belongs to the group's history, however much of its end it lacks. */

@@ -5,6 +5,7 @@ import dev.pulsecache.replication.LogPosition;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.DiskProof;
+import dev.pulsecache.replication.disk.LossAcceptance;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.replication.network.PeerNetwork;
@@ -64,6 +65,8 @@ final class RecoveryGate {
   private final SyncRecord.Comparison syncRecord;
 
   private final boolean keepsProof;
+  private final long recordedStartNumber;
+  private final @Nullable LossAcceptance storedAcceptance;
   private final boolean wasToldToAcceptLoss;
   private final IncarnationHandshake registration;
   private final TaskRunner.Task dataReset;
@@ -135,7 +138,11 @@ final class RecoveryGate {
         new IncarnationHandshake(
             localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
-    wasToldToAcceptLoss = DataDirectory.hasLossAcceptance(settings.dataDirectory());
+    storedAcceptance =
+        recordFile == null ? null : new LossAcceptance(recordFile, settings.dataDirectory());
+    wasToldToAcceptLoss = storedAcceptance != null && storedAcceptance.isValid();
+    recordedStartNumber =
+        recordFile == null ? 0 : SyncRecord.readStartNumber(recordFile, settings.dataDirectory());
     quarantined = directory.hasQuarantinedFiles();
   }
 
@@ -377,6 +384,9 @@ final class RecoveryGate {
   void checkProgress() throws IOException {
     if (!recovered && recovery.isElectable(getLastEntry())) {
       directory.markComplete();
+      if (storedAcceptance != null) {
+        storedAcceptance.deleteFiles();
+      }
       recordProof();
       recovered = true;
       logger.info("{} has caught up at log index {}", localId, getLastEntry().index());
@@ -523,8 +533,8 @@ final class RecoveryGate {
             directory,
             directory.quarantineSupersededFiles());
         quarantined = true;
-        // A record that exposes the data has not come with it, so its index is the group's.
-        if (!recordComparison.exposesData()) {
+        // Otherwise the record, and so its index, may have come with the data.
+        if (!(recordComparison.exposesData() && evidence.isLatestStart(recordedStartNumber))) {
           commits.setIndex(0);
         }
         dataReset.run();
@@ -542,7 +552,7 @@ final class RecoveryGate {
       }
       versions.discardDirectoryVersion();
     }
-    if (evidence.isKnownMember()) {
+    if (evidence.isLatestStart(recordedStartNumber)) {
       commits.adoptIndexOfOtherDirectory();
     }
     registration.markVerified();

@@ -39,8 +39,8 @@ final class ProcessInputs {
           "java/lang/(System\\.getPropert(y|ies)|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)");
   private static final Pattern FILE_READ =
       Pattern.compile(
-          "java/io/(FileInputStream|FileReader|RandomAccessFile)\\.<init>|java/nio/file/Files\\."
-              + "(read\\w+|lines|newInputStream|newBufferedReader|newByteChannel|exists|notExists)");
+          "java/(io/(File\\w*|RandomAccessFile)|nio/file/.+|nio/channels/\\w*FileChannel"
+              + "|util/(zip/Zip|jar/Jar)File|net/URL|lang/Process\\w*)\\..+");
   private static final ClassFile PARSER =
       ClassFile.of(
           ClassFile.DebugElementsOption.DROP_DEBUG, ClassFile.LineNumbersOption.DROP_LINE_NUMBERS);

@@ -1,9 +1,10 @@
 package dev.pulsecache.store.term;
 
 import io.netty.util.internal.SystemPropertyUtil;
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.Scanner;
 import java.util.function.UnaryOperator;
 
 // These are top-level classes, because nested ones refer to each other.
@@ -31,7 +32,9 @@ final class ReferenceReader {
 
 final class PlanFileReader {
   static String getPlan() throws IOException {
-    return Files.readString(Path.of("plan.txt"));
+    try (var scanner = new Scanner(new File("plan.txt"), StandardCharsets.UTF_8)) {
+      return scanner.next();
+    }
   }
 }
 
