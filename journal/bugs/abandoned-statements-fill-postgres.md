@@ -6,13 +6,11 @@
   updating that row. At its network timeout the driver closes the socket, which a backend that waits for a lock never reads. The next
   poll opened another session. The lock was new, but the fault was not: any background statement behind any lock did the same, such as a
   poll behind an open `DROP SCHEMA pulse`.
-- **Fix:** `Connections.useAndClose`, through which every background borrower passes, sends a cancel request once the driver has closed
-  the connection. The binding also has a `lock_timeout`, as the advance of the generation had, because a pooler drops the cancel request
-  of a client that has gone.
-- **Rejected:** `statement_timeout` or `client_connection_check_interval` needs two more round trips per poll, and a pooler would leave
-  the setting in another client's session. `Statement.setQueryTimeout` makes the statement wait for its cancel request, for 10 s if the
-  server is unreachable, and occupies the timer that the driver shares with the application.
-- **Second fix:** A model tester showed that behind PgBouncer the polls still left 28 sessions in 30 s, while `VACUUM FULL pulse.installation` was queued. The poll now
-  sets a `lock_timeout` of 1.5 s in the round trip of its query, and `pulse.has_ended` has one. With `preferQueryMode=simple` the poll's setting ends before its query.
+- **Fix:** The server ends the wait before the client gives up. The poll, the binding and `pulse.has_ended` set a local `lock_timeout` of 1 to 1.5 s, as the advance of the generation
+  did, without a further round trip. The other background statements lock none of the schema's tables, or run only after a poll has succeeded.
+- **The first fix, undone:** One rule at one place: `Connections.useAndClose` sent a cancel request after every timeout. A model tester broke it twice behind PgBouncer 1.18. The pooler
+  drops the request of a client that has gone, so 28 sessions still piled up in 30 s. And when PostgreSQL was paused for 15 s, the driver closed the request's socket after 10 s, which crashed PgBouncer itself.
+- **Rejected:** `Statement.setQueryTimeout` sends the same request, and makes the statement wait for it. A session's `statement_timeout` or `client_connection_check_interval` needs two
+  more round trips per poll, and a pooler would leave the setting in another client's session.
 - **Test:** `BackgroundStatementTest`; its cases fail without the fix.
-- **Cost:** One connection for the cancel request after each timeout.
+- **Cost:** A poll behind a lock fails, and drops the results, after 1.5 s instead of 2 s.

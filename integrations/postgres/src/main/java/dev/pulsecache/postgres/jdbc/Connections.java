@@ -149,8 +149,9 @@ public final class Connections {
   }
 
   /**
-   * Borrows a connection for the tracker's own queries in auto-commit mode. Fails, and cancels the
-   * statement, if the server is silent for {@code timeout}.
+   * Borrows a connection for the tracker's own queries in auto-commit mode. Fails if the server is
+   * silent for {@code timeout}. The server does not notice that, so a statement that can wait for a
+   * lock needs a shorter {@code lock_timeout}.
    */
   @CanIgnoreReturnValue
   public static <T> T useConnectionWithTimeout(
@@ -185,11 +186,9 @@ public final class Connections {
   private static <T> T useAndClose(Connection connection, Duration timeout, SqlFunction<T> function)
       throws SQLException {
     try (connection) {
-      var physical = (Connection) PostgresDriver.getPhysicalConnection(connection);
       int previousTimeoutMs = connection.getNetworkTimeout();
       connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
-      try (SqlCloseable _ = () -> PostgresDriver.cancelAbandonedStatement(physical);
-          SqlCloseable _ = () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
+      try (SqlCloseable _ = () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
         PoolSetup.commitSetup(connection);
         return useInMode(connection, /* isAutoCommit= */ true, function);
       }

@@ -7,8 +7,6 @@ import java.sql.SQLWarning;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What only the PostgreSQL JDBC driver knows. Calls are reflective, because an application may load
@@ -25,7 +23,6 @@ public final class PostgresDriver {
   private record ConnectionClass(
       Class<?> type, Method stateGetter, Method readOnlyGetter, Method notificationGetter) {}
 
-  private static final Logger logger = LoggerFactory.getLogger(PostgresDriver.class);
   private static final String MESSAGE_CLASS_NAME = "org.postgresql.util.ServerErrorMessage";
 
   private static volatile @Nullable ConnectionClass lastUsedClass;
@@ -49,28 +46,6 @@ public final class PostgresDriver {
         getPhysicalConnection(connection),
         getConnectionClass(connection).notificationGetter,
         new Object[] {timeoutMs});
-  }
-
-  /**
-   * Cancels the last statement of {@code physicalConnection} if the driver has closed it, as it
-   * does at a network timeout. The server would not notice that while the statement waits for a
-   * lock. Does not wait, because the server may be unreachable.
-   */
-  static void cancelAbandonedStatement(Connection physicalConnection) throws SQLException {
-    if (physicalConnection.isClosed()) {
-      // PGConnection.cancelQuery refuses a closed connection.
-      Object executor =
-          callGetter(physicalConnection, "org.postgresql.jdbc.PgConnection", "getQueryExecutor");
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              var _ =
-                  callGetter(executor, "org.postgresql.core.QueryExecutorBase", "sendQueryCancel");
-            } catch (SQLException e) {
-              logger.debug("Cannot cancel an abandoned statement", e);
-            }
-          });
-    }
   }
 
   /** Returns the object that a pool wraps anew for each borrower. */

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,19 +79,16 @@ public record Session(
 
   /** Fetches it without an error in the server's log if the schema is missing. */
   public static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
-    return fetch(queries, "", List.of());
+    return fetch(queries, UnaryOperator.identity());
   }
 
-  /**
-   * Makes the server end a wait for a lock, since a pooler drops the cancel request of a timeout.
-   */
+  /** For an idle connection with a network timeout, after which the server would keep waiting. */
   public static Session fetchInBackground(InternalQueries queries)
       throws SQLException, UncacheableException {
-    return fetch(queries, "SELECT set_config('lock_timeout', '1500ms', true);", List.of(_ -> {}));
+    return fetch(queries, sql -> "BEGIN;SET LOCAL lock_timeout = '1500ms';" + sql + ";COMMIT");
   }
 
-  private static Session fetch(
-      InternalQueries queries, String prefixSql, List<InternalQueries.RowReader> prefixReaders)
+  private static Session fetch(InternalQueries queries, UnaryOperator<String> sqlWrapper)
       throws SQLException, UncacheableException {
     var hasRoleHash = new AtomicBoolean(); // Version 6 lacks it.
     queries.execute(
@@ -104,21 +102,19 @@ public record Session(
               hasRoleHash.set(row.getBoolean(2));
             }));
     List<Session> sessions = new ArrayList<>();
-    var readers = new ArrayList<>(prefixReaders);
-    readers.add(row -> sessions.add(readRow(row)));
     queries.execute(
-        prefixSql
-            + "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
-            + (hasRoleHash.get() ? ROLE_HASH_SQL : "0")
-            + " AS role_hash, "
-            + PREPARED_IDS_SQL
-            + " AS prepared_ids, pulse.get_version(), "
-            + "lower(current_setting('pulse.trust_policy_role_changes', true)) IN ('on', 'true', 'yes', '1') AS trusts_policy_roles, "
-            + "pulse.find_missing_role_declaration() FROM pulse.get_lease(), pulse.get_defaults(), pulse.get_session("
-            + queries.isAutoCommit()
-            + ")",
+        sqlWrapper.apply(
+            "SELECT *, session_user, pg_is_in_recovery(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
+                + (hasRoleHash.get() ? ROLE_HASH_SQL : "0")
+                + " AS role_hash, "
+                + PREPARED_IDS_SQL
+                + " AS prepared_ids, pulse.get_version(), "
+                + "lower(current_setting('pulse.trust_policy_role_changes', true)) IN ('on', 'true', 'yes', '1') AS trusts_policy_roles, "
+                + "pulse.find_missing_role_declaration() FROM pulse.get_lease(), pulse.get_defaults(), pulse.get_session("
+                + queries.isAutoCommit()
+                + ")"),
         List.of(),
-        readers);
+        List.of(row -> sessions.add(readRow(row))));
     return sessions.getFirst();
   }
 
