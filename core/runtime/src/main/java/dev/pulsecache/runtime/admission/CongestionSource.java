@@ -1,14 +1,17 @@
 package dev.pulsecache.runtime.admission;
 
 /**
- * The ids by which a congestion notice says what delayed a request. An unknown id means {@link
- * #STALL} if its top bit is set, and otherwise {@link #QUEUE}.
+ * The ids by which a congestion notice says what delayed a request. Cluster version 2 takes every
+ * id without the top bit for {@link #QUEUE}.
  */
 public final class CongestionSource {
   /** A queue in a process, or in the network between processes. */
   public static final int QUEUE = 0;
 
-  /** A queue so long that its process or link does not keep up. No caller filters it. */
+  /** A queue that only a minority of some caller's calls meet. See {@link CongestionShare}. */
+  public static final int MINORITY_QUEUE = 1 << 29;
+
+  /** A queue so long that its process does not keep up. */
   public static final int OVERLOAD = 1 << 30;
 
   /** The request waits for a lease, or on a link on which nothing arrives. */
@@ -16,9 +19,13 @@ public final class CongestionSource {
 
   private CongestionSource() {}
 
-  /** Returns {@link #QUEUE}, {@link #OVERLOAD} or {@link #STALL} as a mask with one bit. */
+  /** Returns a mask with one bit, which differs for each of the ids above. */
   public static int getKindBit(int sourceId) {
-    return isStall(sourceId) ? 4 : sourceId == OVERLOAD ? 2 : 1;
+    return 1 << (sourceId >>> 29);
+  }
+
+  static boolean isWideQueue(int sourceId) {
+    return getKindBit(sourceId) == getKindBit(QUEUE);
   }
 
   public static boolean isStall(int sourceId) {

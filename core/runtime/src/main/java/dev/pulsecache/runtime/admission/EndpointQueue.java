@@ -40,6 +40,9 @@ public final class EndpointQueue {
   /** With so few requests running in the cluster, an endpoint's first latency is its usual one. */
   private static final int MAX_HARMLESS_CLUSTER_COUNT = 256;
 
+  /** A longer delay shows that the slow hosts do not keep up. */
+  private static final double MAX_MINORITY_DELAY_NS = 400e6;
+
   private record WaitingRequest(Request request, long arrivalNs, long timeoutNs) {}
 
   final ConcurrencyLimit limit = new ConcurrencyLimit();
@@ -135,6 +138,10 @@ public final class EndpointQueue {
     return (runningCount + 1L) * controller.getInstanceCount() > MAX_HARMLESS_CLUSTER_COUNT;
   }
 
+  boolean isAfterWideFault() {
+    return controller.isAfterWideFault(clock.getMonotonicNs());
+  }
+
   void recordFault(long nowNs) {
     policy.recordFault(nowNs);
   }
@@ -142,6 +149,11 @@ public final class EndpointQueue {
   /** Only a recovery releases a backlog, so no request is overdue at other times. */
   boolean isOverdue(long ageNs, long nowNs) {
     return policy.isRecovering(nowNs) && (double) ageNs > getTargetNs(nowNs);
+  }
+
+  /** Returns whether a few slow hosts that keep up, or a late lease, may explain {@code ageNs}. */
+  boolean toleratesSlowMinority(long ageNs, long nowNs) {
+    return !isAfterWideFault() && (double) ageNs <= getTargetNs(nowNs) + MAX_MINORITY_DELAY_NS;
   }
 
   /** Returns whether {@code localDelayNs} alone exceeds the target. Refusals can only remove it. */
@@ -153,12 +165,8 @@ public final class EndpointQueue {
     return target.getValueNs(policy.isRecovering(nowNs));
   }
 
-  void releaseSlot(
-      long ageNs, boolean isReported, boolean isFinished, boolean isSample, long nowNs) {
-    if (isSample) {
-      limit.recordSample((double) ageNs / getTargetNs(nowNs), isReported, isFinished, slotCount);
-    }
-    slotCount--;
+  void releaseSlot(long ageNs, boolean isReported, boolean isFinished, long nowNs) {
+    limit.recordSample((double) ageNs / getTargetNs(nowNs), isReported, isFinished, slotCount--);
     lastReleaseNs = nowNs;
     lastSlotDurationNs = ageNs;
   }

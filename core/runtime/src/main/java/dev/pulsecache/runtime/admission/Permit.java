@@ -18,10 +18,14 @@ public final class Permit {
   private boolean hasSlot = true;
   private boolean isReported;
 
-  /** Whether it has met a queue. Only that can lower the limit. */
+  /**
+   * Whether it has met a queue that shows overload. Other notices count only if it is very late.
+   */
   private boolean isQueued;
 
-  private boolean isCounted;
+  /** Whether it has met congestion that other requests probably meet too. */
+  private boolean hasMetWideCongestion;
+
   private boolean isStalled;
   private boolean isOverdue;
 
@@ -36,14 +40,11 @@ public final class Permit {
   /** Records that the request has met congestion at a {@link CongestionSource}. */
   public void recordCongestion(int sourceId) {
     isReported = true;
-    if (CongestionSource.isStall(sourceId)) {
-      isStalled = true;
-      return;
-    }
-    isQueued = true;
-    // An overload may be that of one instance, so it says nothing about the other requests.
-    if (sourceId != CongestionSource.OVERLOAD && !isCounted) {
-      isCounted = true;
+    isStalled |= CongestionSource.isStall(sourceId);
+    boolean isWide = CongestionSource.isWideQueue(sourceId) || queue.isAfterWideFault();
+    isQueued |= isWide || sourceId == CongestionSource.OVERLOAD;
+    if (isWide && !hasMetWideCongestion) {
+      hasMetWideCongestion = true;
       queue.limit.recordReport();
     }
   }
@@ -77,7 +78,10 @@ public final class Permit {
       }
       if (!isReported || (ageNs >= REPORTED_SLOT_TIMEOUT_NS && !queue.hasHandlerQueue(nowNs))) {
         releaseSlot(/* isFinished= */ false, nowNs);
-      } else if (!isOverdue && isCounted && !isStalled && queue.isOverdue(ageNs, nowNs)) {
+      } else if (!isOverdue
+          && !isStalled
+          && isEvidenceOfOverload(nowNs)
+          && queue.isOverdue(ageNs, nowNs)) {
         isOverdue = true;
         queue.limit.addOverdueCount(1);
       }
@@ -85,13 +89,15 @@ public final class Permit {
     return !hasSlot;
   }
 
+  private boolean isEvidenceOfOverload(long nowNs) {
+    return isQueued || (isReported && !queue.toleratesSlowMinority(nowNs - startNs, nowNs));
+  }
+
   private void releaseSlot(boolean isFinished, long nowNs) {
     hasSlot = false;
     if (isOverdue) {
       queue.limit.addOverdueCount(-1);
     }
-    // More slots would only add to the requests that wait for a stall to end.
-    boolean isSample = isFinished || isQueued || !isStalled;
-    queue.releaseSlot(nowNs - startNs, isQueued, isFinished, isSample, nowNs);
+    queue.releaseSlot(nowNs - startNs, isEvidenceOfOverload(nowNs), isFinished, nowNs);
   }
 }

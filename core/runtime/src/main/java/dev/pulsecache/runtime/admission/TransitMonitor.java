@@ -17,7 +17,6 @@ public final class TransitMonitor {
   private static final long MIN_QUEUEING_NS = 4_000_000;
   private static final long MAX_QUEUEING_NS = 40_000_000;
 
-  private static final long OVERLOAD_QUEUEING_NS = 100_000_000;
   private static final long MIN_OUTLIER_EXCESS_NS = 10_000_000;
   private static final long LINK_WINDOW_NS = 3_000_000_000L;
   private static final long PROCESS_WINDOW_NS = 100_000_000;
@@ -54,20 +53,10 @@ public final class TransitMonitor {
   /** The transit times of one link. */
   public final class LinkTransit {
     private final WindowedMinimum linkMinimum = new WindowedMinimum(LINK_WINDOW_NS);
-    private final WindowedMinimum standingTransit = new WindowedMinimum(PROCESS_WINDOW_NS);
-    private long overloadEndNs = Long.MIN_VALUE;
-
-    /** Returns whether even the fastest of the link's recent calls has met a long queue. */
-    public boolean isOverloaded(long nowNs) {
-      return nowNs < overloadEndNs;
-    }
 
     public void recordTransit(long transitNs, long nowNs) {
       linkMinimum.addSample(transitNs, nowNs);
       processMinimum.addSample(transitNs, nowNs);
-      standingTransit.addSample(transitNs, nowNs);
-      boolean isOverloaded = standingTransit.getValue() > getLatencyNs() + OVERLOAD_QUEUEING_NS;
-      overloadEndNs = isOverloaded ? nowNs + 2 * PROCESS_WINDOW_NS : Long.MIN_VALUE;
       meanNs += (Math.min(transitNs, MAX_MEAN_SAMPLE_NS) - meanNs) / MEAN_SMOOTHING_DIVISOR;
       meanLatencyNs +=
           (Math.min(linkMinimum.getValue(), MAX_LATENCY_SAMPLE_NS) - meanLatencyNs)
@@ -79,12 +68,8 @@ public final class TransitMonitor {
       }
     }
 
-    private long getLatencyNs() {
-      return Math.max(linkMinimum.getValue(), processMinimum.getValue());
-    }
-
     private boolean isDelayed(long transitNs) {
-      long latencyNs = getLatencyNs();
+      long latencyNs = Math.max(linkMinimum.getValue(), processMinimum.getValue());
       long queueingNs =
           Math.clamp(
               QUEUEING_LATENCY_MULTIPLIER * linkMinimum.getValue(),

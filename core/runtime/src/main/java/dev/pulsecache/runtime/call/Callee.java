@@ -1,6 +1,6 @@
 package dev.pulsecache.runtime.call;
 
-import dev.pulsecache.runtime.admission.CongestionFilter;
+import dev.pulsecache.runtime.admission.CongestionShare;
 
 /** An endpoint that this instance calls: its router, and the counters of that call-graph edge. */
 public final class Callee {
@@ -8,7 +8,7 @@ public final class Callee {
   final Router router;
   final CallCounters counters = new CallCounters();
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
-  final CongestionFilter congestionFilter = new CongestionFilter();
+  final CongestionShare congestionShare = new CongestionShare();
 
   /** Whether the caller lists it. */
   volatile boolean isRegistered;

@@ -249,9 +249,6 @@ final class Connection implements LinkListener {
     if (ping.isDelayed()) {
       reportCongestion(exchange);
     }
-    if (transit.isOverloaded(nowNs)) {
-      exchange.reportCongestion(CongestionSource.OVERLOAD);
-    }
     return true;
   }
 

@@ -53,7 +53,7 @@ final class Exchange implements Route.DeferredCall {
         call.traceContext == null ? call.scope.policy.traceContext() : call.traceContext,
         deadlineNs,
         onDone);
-    congestionListener = call.callee.congestionFilter.startCall(congestionListener, caller.clock);
+    congestionListener = call.callee.congestionShare.startCall(congestionListener, caller.clock);
   }
 
   Exchange(

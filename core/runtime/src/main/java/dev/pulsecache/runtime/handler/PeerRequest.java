@@ -16,6 +16,7 @@ final class PeerRequest extends IncomingRequest {
 
   private final InboundLinks.CallerLink link;
   private boolean hasDeferredNotice;
+  private int deferredSourceId;
 
   PeerRequest(
       HostedEndpoint endpoint,
@@ -53,10 +54,14 @@ final class PeerRequest extends IncomingRequest {
 
   @Override
   void sendCongestionNotice(int sourceId) {
-    if (sourceId != CongestionSource.QUEUE) {
+    if (CongestionSource.isStall(sourceId) || sourceId == CongestionSource.OVERLOAD) {
       link.sendCongestionNotice(frame, sourceId);
+    } else if (hasDeferredNotice) {
+      // One of the two notices is of this kind, which has every effect of the other.
+      deferredSourceId = CongestionSource.QUEUE;
     } else {
       hasDeferredNotice = true;
+      deferredSourceId = sourceId;
       link.deferNotice(this);
     }
   }
@@ -72,7 +77,7 @@ final class PeerRequest extends IncomingRequest {
   private void sendDeferredNotice() {
     if (hasDeferredNotice) {
       hasDeferredNotice = false;
-      link.sendCongestionNotice(frame, CongestionSource.QUEUE);
+      link.sendCongestionNotice(frame, deferredSourceId);
     }
   }
 }

@@ -31,7 +31,7 @@ class SlowMinorityTest {
 
   private final ManualClock clock = new ManualClock(0);
   private final AdmissionController admission = new AdmissionController(clock);
-  private final CongestionFilter filter = new CongestionFilter();
+  private final CongestionShare share = new CongestionShare();
   private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
   private final Random random = new Random(1);
   private IntFunction<Response> shards = _ -> TIMELY;
@@ -52,7 +52,7 @@ class SlowMinorityTest {
     "1, 400, " + CongestionSource.QUEUE,
     "6, 400, " + CongestionSource.QUEUE,
     "1, 400, " + CongestionSource.STALL,
-    "1, 4000, " + CongestionSource.STALL
+    "1, 4000, " + NO_NOTICE
   })
   void refusesNothingWhileNearlyEveryRequestNeedsOneOfAFewSlowShards(
       int slowShardCount, long latencyMs, int sourceId) {
@@ -62,6 +62,16 @@ class SlowMinorityTest {
 
     assertThat(refusalCount).isZero();
     assertThat(admission.getWaitingCount()).isZero();
+  }
+
+  @Test
+  void holdsRequestsBackForAFewSlowShardsAfterAWideFault() {
+    admission.recordShardOutage(clock.nowNs);
+    shards = shard -> shard < 6 ? new Response(400, CongestionSource.QUEUE) : TIMELY;
+
+    offerLoad(2000);
+
+    assertThat(admission.getWaitingCount()).isGreaterThan(500);
   }
 
   @Test
@@ -136,7 +146,7 @@ class SlowMinorityTest {
       permit.recordLocalDelay(localDelayMs * MILLISECOND_NS);
       long latencyMs = 0;
       for (int index = 0; index < callCount; index++) {
-        IntConsumer listener = filter.startCall(permit::recordCongestion, clock);
+        IntConsumer listener = share.startCall(permit::recordCongestion, clock);
         Response response = shards.apply(random.nextInt(SHARD_COUNT));
         if (response.sourceId != NO_NOTICE) {
           scheduleTask(2, () -> listener.accept(response.sourceId));

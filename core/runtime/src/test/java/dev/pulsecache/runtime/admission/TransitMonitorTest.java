@@ -46,16 +46,6 @@ class TransitMonitorTest {
     assertThat(monitor.isCongested(nowNs)).isFalse();
   }
 
-  @Test
-  void detectsAnOverloadedLinkOnlyWhileAllOfItsCallsQueueForLong() {
-    recordCalls(1000, 2, 2, 80, 300);
-    assertThat(links)
-        .map(link -> link.isOverloaded(nowNs))
-        .containsExactly(false, false, false, true);
-    recordCalls(10, 2, 2, 80, 2);
-    assertThat(links).noneMatch(link -> link.isOverloaded(nowNs));
-  }
-
   private void recordCalls(int durationMs, long... transitMsByLink) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
       nowNs += 10_000_000;

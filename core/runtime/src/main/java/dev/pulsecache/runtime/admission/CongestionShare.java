@@ -4,13 +4,13 @@ import dev.pulsecache.protocol.Clock;
 import java.util.function.IntConsumer;
 
 /**
- * Forwards the congestion notices of the calls to one endpoint or table only while most of those
- * calls have one. Event loop only. See journal/slow-minority.md.
+ * The share of the calls to one endpoint or table that meet a queue. Unless most do, their notices
+ * become {@link CongestionSource#MINORITY_QUEUE}. Event loop only. See journal/slow-minority.md.
  *
  * <p>A request with many calls nearly always meets one of a few slow instances, so the entry
  * instance cannot tell them from a slow cluster. The direct caller can, because it counts calls.
  */
-public final class CongestionFilter {
+public final class CongestionShare {
   /** Above one half, so that one of two instances is a minority. */
   private static final double MIN_REPORTED_SHARE = 0.6;
 
@@ -43,13 +43,13 @@ public final class CongestionFilter {
 
     @Override
     public void accept(int sourceId) {
-      if (!isReported) {
+      if (!isReported && !CongestionSource.isStall(sourceId)) {
         isReported = true;
         reportedCount = Math.min(reportedCount + 1, callCount);
       }
-      if (sourceId == CongestionSource.OVERLOAD || reportedCount > MIN_REPORTED_SHARE * callCount) {
-        listener.accept(sourceId);
-      }
+      boolean isMinority =
+          sourceId == CongestionSource.QUEUE && reportedCount <= MIN_REPORTED_SHARE * callCount;
+      listener.accept(isMinority ? CongestionSource.MINORITY_QUEUE : sourceId);
     }
   }
 }
