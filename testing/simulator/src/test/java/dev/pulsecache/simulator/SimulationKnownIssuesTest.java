@@ -7,35 +7,28 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that violate the survival or the liveness check. None has a stale read. */
 class SimulationKnownIssuesTest {
-  private static final long LOST_RESULT_SEED = 8760;
-  private static final long LATE_RESUMPTION_SEED = 8_003_236;
+  private static final long SLOW_WRITE_SEED = 8_000_759;
 
-  /** Its processes have leases of 1.1 s and of 4 s. */
-  private static final long LATE_RESULT_SEED = 5937;
+  /** A seed of {@code DEFAULT_LEASE_OUTAGES}, whose results return one level at a time. */
+  static final long LATE_RESULT_SEED = 318;
+
+  /** The simulator reports this violation only after every other check has passed. */
+  static final String LATE_RESULT_MESSAGE = "s late";
 
   @Test
   @ExpectedToFail(
-      value = "A long series of short partitions can cost an unchanged result",
+      value = "After a reset, each level waits until its new link reaches its lease limit (R6)",
       withExceptions = AssertionError.class)
-  void resultsSurviveAnIntermittentPartition() {
-    assertNoViolation(
-        Scenario.DEFAULT_LEASE_OUTAGES, LOST_RESULT_SEED, "after INTERMITTENT_PARTITION");
+  void resultsReturnInTimeAfterAReset() {
+    assertNoViolation(Scenario.DEFAULT_LEASE_OUTAGES, LATE_RESULT_SEED, LATE_RESULT_MESSAGE);
   }
 
   @Test
   @ExpectedToFail(
-      value = "After a reset, each level waits until a shorter lease reaches its lease limit (R6)",
+      value = "The recovery from short faults can outlast its limit",
       withExceptions = AssertionError.class)
-  void resultsReturnInTimeAfterAResetWithMixedLeases() {
-    assertNoViolation(Scenario.DEFAULT_LEASE_OUTAGES, LATE_RESULT_SEED, "s late");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A result can stay suspended for some time after the recovery's limit",
-      withExceptions = AssertionError.class)
-  void resultsResumeInTimeAfterShortFaults() {
-    assertNoViolation(Scenario.DEFAULT_LEASE_FAULTS, LATE_RESUMPTION_SEED, "suspended results");
+  void clusterRecoversInTimeAfterShortFaults() {
+    assertNoViolation(Scenario.DEFAULT_LEASE_FAULTS, SLOW_WRITE_SEED, "LIVENESS");
   }
 
   private static void assertNoViolation(Scenario scenario, long seed, String message) {

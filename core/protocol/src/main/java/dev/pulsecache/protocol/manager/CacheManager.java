@@ -40,6 +40,9 @@ public final class CacheManager extends Manager {
   /** An entry service with fewer links keeps its leases while it is idle; they cost little. */
   private static final int MIN_IDLE_LINK_COUNT = 32;
 
+  /** A gap between two ticks is a stall from this fraction of the link timeout. */
+  private static final int STALL_DIVISOR = 4;
+
   private static final long MIN_RESEND_TIMEOUT_NS = 2_000_000_000L;
 
   private static final Outcome NO_RESENDER =
@@ -67,6 +70,7 @@ public final class CacheManager extends Manager {
   private int shardOutageDistance = Frame.ShardOutage.NONE;
   private boolean haveLeasesEnded;
   private long restartedNs = Long.MIN_VALUE;
+  private long lastTickNs = Long.MAX_VALUE;
 
   /**
    * Creates a manager. {@code incarnationId} is a random number, from which it numbers its links.
@@ -456,6 +460,10 @@ public final class CacheManager extends Manager {
 
   @Override
   void handleTick(long nowNs) {
+    if (lastTickNs < nowNs - settings.linkTimeoutNs() / STALL_DIVISOR) {
+      holder.links.values().forEach(link -> link.lease.excuseStall(nowNs - lastTickNs, nowNs));
+    }
+    lastTickNs = nowNs;
     super.handleTick(nowNs);
     // A lapse stops the rounds (R13), so only the tick notices that a renewal is due.
     if (!renewalWaiters.isEmpty() || hasShardOutage()) {

@@ -67,6 +67,7 @@ final class HolderLease {
 
   private long receivedMinDeadlineNs = Deadlines.EXPIRED;
   private boolean isInOtherZone;
+  private boolean isStallExcused;
   private long lastArrivalNs;
   private long lastLateNs;
   private long outageEndNs = Long.MIN_VALUE;
@@ -97,6 +98,18 @@ final class HolderLease {
       outageEndNs = stateStartNs + LeaseSettings.SHARD_OUTAGE_TIMEOUT_NS;
     }
     state = next;
+  }
+
+  /**
+   * R9: gives a current link as long to be renewed as this process has just stalled. Its grantor
+   * has withheld its leases meanwhile, and needs a round trip to resume them. A link gets this time
+   * once per lease, so that repeated stalls do not hide a failure.
+   */
+  void excuseStall(long stallNs, long nowNs) {
+    if (state == State.CURRENT && !isStallExcused) {
+      isStallExcused = true;
+      graceEndNs = Math.max(graceEndNs, nowNs + Math.min(stallNs, scaleTimeoutNs(1)));
+    }
   }
 
   /** Returns the grantor's lease duration, or 0 before its first lease. */
@@ -146,6 +159,7 @@ final class HolderLease {
     receivedMinDeadlineNs = Arrays.stream(lease.deadlinesNs()).min().orElseThrow();
     receivedDeadlineNs = Math.max(receivedDeadlineNs, lease.deadlinesNs()[0]);
     lastArrivalNs = nowNs;
+    isStallExcused = false;
   }
 
   /**

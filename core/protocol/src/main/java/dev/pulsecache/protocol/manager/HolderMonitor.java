@@ -118,8 +118,10 @@ final class HolderMonitor {
     }
     // A long round trip may be that of a stall. A ping at the next tick could meet another, and a
     // series of stalls would then cost a fast holder its grants.
-    if (domain.isSuspect(nowNs)) {
-      pingIfDue(nowNs);
+    if (domain.isSuspect(nowNs)
+        && !domain.isImpaired()
+        && nowNs - pingSentNs >= link.manager.settings.leaseIntervalNs()) {
+      sendPing(nowNs);
     }
   }
 
