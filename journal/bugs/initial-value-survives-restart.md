@@ -6,7 +6,7 @@
 - **Fix:** It also covers the default locales, time zone and charset. It also covers the environment variables and system properties that the application's classes can read (`ProcessInputs`), which it finds in their bytecode.
 - **Test:** `ValueVersionTest.followsTheDefaultLocaleAndTimeZone`. For constants, `followsAPropertyThatAnInitializerMayRead` and `listsAllInputsOnlyIfANameIsNotConstant`.
 - **Cost:** Replicas with different defaults lose their cached rows at a failover. So do those of an application with initial values whose classes read a file, a variable that differs between replicas, or one with a computed name. The scan took 50 to 500 ms of a replica's start on a saturated machine, and finds no input in the benchmarks' applications or the grocery example.
-- **A tester of the fix found** that the scan took an array for a class of the unnamed package, so an enum there stopped every replica at its start (`readsAnEnumOfTheUnnamedPackage`). A list of reading methods missed `Scanner`, so any use of the file classes now counts.
+- **A tester of the fix found** that the scan took an array for a class of the unnamed package, so an enum there stopped every replica at its start (`readsAnEnumOfTheUnnamedPackage`). A list of reading methods missed `Scanner`, so any use of the file classes now counts, and any call that takes a `File` or a `Path`. Merely creating a `Path` does not. The benchmarks pass a list of paths to their library, which is an instance of the open case.
 - **Still open:** a constant from a library, a clock, the network or a class that only reflection reaches (`followsAPropertyThatAnInitializerReadsThroughALibrary`, an expected failure).
 
 | Other option for the constant, none of them built | Drawback |

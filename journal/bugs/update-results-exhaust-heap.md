@@ -20,5 +20,5 @@ The tester's script passed three times, and later failed four times of four on a
 - **Cause 2:** Nothing bounded the functions that run at once. A row is counted only after its evaluation, which takes several times its length, and slow runs move to worker threads, so a busy host has more of them.
 - **Fix:** The log takes what remains beside the rows and 144 MiB, between an eighth and a quarter of the heap. Evaluations that decode 64 KiB or more wait, in order, until their rows fit into an eighth of the write budget.
 - **Test:** `UpdateIsolationTest.functionsDecodeFewLargeRowsAtOnce`. Only the tester's script covers the log's share.
-- **Cost:** Below a heap of 350 MiB, a shard with large snapshots writes them up to twice as often. A function that hangs on a large row delays the writes of other large rows until its timeout. An update looks up its row's length once more.
+- **Cost:** Below a heap of 350 MiB, a shard with large snapshots writes them up to twice as often. Two calls that hang on large rows can make the writes of other large rows time out. At first one sufficed, and a model tester lost 48 of 111 updates that way, so two evaluations may now always run (`oneSlowFunctionOfLargeRowsDelaysNoOtherRow`). Releasing a slow run's share would bring cause 2 back on a busy host. An update looks up its row's length once more.
 - **Not bounded:** what a function allocates for a small row, before its result is counted.

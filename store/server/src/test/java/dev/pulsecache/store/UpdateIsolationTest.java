@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
@@ -140,6 +141,26 @@ final class UpdateIsolationTest {
     assertThat(slowRunCount).hasValueLessThanOrEqualTo(2);
     unblocked.complete(true);
     assertThat(updates).allMatch(update -> update.join() == 3 << 20);
+  }
+
+  @Test
+  void oneSlowFunctionOfLargeRowsDelaysNoOtherRow() {
+    startCluster("60s");
+    Table<byte[]> segments = Table.of("segments", Codec.bytes()).withPartitionParts(1);
+    List<Key<byte[]>> keys =
+        IntStream.range(0, 4).mapToObj(index -> segments.getKey(0, index)).toList();
+    for (Key<byte[]> key : keys) {
+      cluster.evaluate(WRITER, context -> context.getStore().update(key, fill, 3 << 20));
+    }
+    var batch = new Batch();
+    keys.subList(1, 4).forEach(key -> batch.update(key, hold, true));
+    CompletableFuture<Boolean> slow =
+        cluster.evaluateAsync(WRITER, TIMEOUT, context -> context.getStore().commit(batch));
+    waitUntil(() -> slowRunCount.get() > 0);
+
+    cluster.evaluate(WRITER, context -> context.getStore().update(keys.getFirst(), fill, 0));
+
+    assertThat(slow).isNotDone();
   }
 
   @Test

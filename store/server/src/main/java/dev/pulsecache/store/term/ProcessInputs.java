@@ -39,8 +39,10 @@ final class ProcessInputs {
           "java/lang/(System\\.getPropert(y|ies)|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)");
   private static final Pattern FILE_READ =
       Pattern.compile(
-          "java/(io/(File\\w*|RandomAccessFile)|nio/file/.+|nio/channels/\\w*FileChannel"
+          "java/(io/(File\\w*|RandomAccessFile)|nio/file/Files|nio/channels/\\w*FileChannel"
               + "|util/(zip/Zip|jar/Jar)File|net/URL|lang/Process\\w*)\\..+");
+  private static final Pattern FILE_PARAMETER =
+      Pattern.compile("Ljava/(io/File|nio/file/Path);.*\\)");
   private static final ClassFile PARSER =
       ClassFile.of(
           ClassFile.DebugElementsOption.DROP_DEBUG, ClassFile.LineNumbersOption.DROP_LINE_NUMBERS);
@@ -128,9 +130,15 @@ final class ProcessInputs {
       addValues("environment ", System.getenv(), name);
     } else if (PROPERTY_READ.matcher(member).matches()) {
       addValues("property ", System.getProperties(), name);
-    } else if (FILE_READ.matcher(member).matches()) {
+    } else if (FILE_READ.matcher(member).matches() || takesFile(target)) {
       addUnknownInput();
     }
+  }
+
+  /** A path's own methods read nothing, but any other method may read the file that it gets. */
+  private static boolean takesFile(MemberRefEntry target) {
+    return !target.owner().asInternalName().equals("java/nio/file/Path")
+        && FILE_PARAMETER.matcher(target.type().stringValue()).find();
   }
 
   private void addUnknownInput() {

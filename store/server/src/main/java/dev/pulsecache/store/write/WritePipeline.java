@@ -86,6 +86,7 @@ public final class WritePipeline {
   private long nextEntryNs;
   private long iterationParsedBytes;
   private long evaluatedStoredBytes;
+  private int evaluatedLargeCount;
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
@@ -180,12 +181,13 @@ public final class WritePipeline {
       }
       startBatch(new WriteBatch(locks, writes));
     }
-    // One batch alone may exceed the limit.
+    // Two batches may exceed the limit, so that one slow function stops no other row.
     for (WriteBatch next;
         (next = waitingLargeBatches.peek()) != null
-            && (evaluatedStoredBytes == 0
+            && (evaluatedLargeCount < 2
                 || evaluatedStoredBytes + next.storedBytes <= MAX_EVALUATED_STORED_BYTES); ) {
       evaluatedStoredBytes += next.storedBytes;
+      evaluatedLargeCount++;
       evaluateBatch(waitingLargeBatches.remove());
     }
   }
@@ -244,6 +246,7 @@ public final class WritePipeline {
       return;
     }
     evaluatedStoredBytes -= batch.storedBytes;
+    evaluatedLargeCount -= batch.storedBytes > 0 ? 1 : 0;
     batch.replies = evaluation.replies;
     batch.reservation = evaluation.reservation;
     batch.changedRows = evaluation.evaluator.getChangedRows();

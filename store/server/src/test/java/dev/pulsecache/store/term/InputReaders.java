@@ -1,9 +1,9 @@
 package dev.pulsecache.store.term;
 
 import io.netty.util.internal.SystemPropertyUtil;
-import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Scanner;
 import java.util.function.UnaryOperator;
 
@@ -32,7 +32,7 @@ final class ReferenceReader {
 
 final class PlanFileReader {
   static String getPlan() throws IOException {
-    try (var scanner = new Scanner(new File("plan.txt"), StandardCharsets.UTF_8)) {
+    try (var scanner = new Scanner(Path.of("plan.txt"), StandardCharsets.UTF_8)) {
       return scanner.next();
     }
   }
