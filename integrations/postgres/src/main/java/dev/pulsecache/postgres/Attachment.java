@@ -23,7 +23,6 @@ import java.util.function.Consumer;
  * an auto-commit connection. They keep no state in its session, which a pooler may replace.
  */
 public final class Attachment {
-  private static final String LOCK_TIMEOUT_STATE = "55P03";
   private static final int MAX_ATTEMPT_COUNT = 30;
 
   /** Covers the interval of the lease check, and clocks that run at different rates. */
@@ -151,7 +150,8 @@ public final class Attachment {
                 .formatted(clusterId, recorded.encode(), next.encode(), incarnation));
         return;
       } catch (SQLException e) {
-        if (!LOCK_TIMEOUT_STATE.equals(e.getSQLState()) || attempt == MAX_ATTEMPT_COUNT) {
+        if (!Connections.LOCK_TIMEOUT_STATE.equals(e.getSQLState())
+            || attempt == MAX_ATTEMPT_COUNT) {
           throw e;
         }
       }

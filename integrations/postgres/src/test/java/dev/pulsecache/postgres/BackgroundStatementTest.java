@@ -4,11 +4,15 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.postgres.generation.RecoveryEpoch;
 import dev.pulsecache.postgres.jdbc.Connections;
+import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +52,34 @@ final class BackgroundStatementTest extends TrackerTestBase {
 
       executeSql(migration, "COMMIT");
       assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("100");
+    }
+  }
+
+  /** On a slow disk, the commit of another advance holds the lock for that long. */
+  @Test
+  void commitRepeatsAdvanceAfterLockTimeout() throws Exception {
+    var database = StoreCopyTest.createDatabase(connection, "slow_advance");
+    try (var reader = new PostgresTracker(database)) {
+      cluster.callUntilCached(READER, SCRIPT, addQueryScript(reader, "TABLE prices"));
+    }
+    try (var writer = new PostgresTracker(database);
+        var executor = Executors.newSingleThreadExecutor();
+        Connection locker = database.getConnection()) {
+      long sourceId = Connections.queryLong(locker, "SELECT source_id FROM pulse.installation");
+      executeSql(locker, "BEGIN; SELECT pulse.advance_generation(0, 0)");
+      // As after a restart of the store, whose first commit must advance the generation.
+      StoreClient.fromNode(cluster.getInstance(WRITER))
+          .createDetachedStore(StoreCluster.TIMEOUT.toNanos())
+          .put(RecoveryEpoch.TABLE.getKey(sourceId), 1L);
+
+      SqlFunction<String> deletion = session -> executeSql(session, "DELETE FROM prices");
+      var commit =
+          executor.submit(
+              () -> cluster.evaluate(WRITER, context -> writer.runTransaction(context, deletion)));
+      waitUntilWaiterEnds();
+      executeSql(locker, "ROLLBACK");
+
+      assertThat(commit).succeedsWithin(StoreCluster.TIMEOUT);
     }
   }
 

@@ -105,7 +105,8 @@ public final class CommitGuard {
       GenerationSequence.Advance advance =
           updateSequence(
               connection ->
-                  sequence.advanceGeneration(connection, key, incarnation, expected, next));
+                  sequence.advanceGeneration(connection, key, incarnation, expected, next),
+              deadlineNs);
       current = advance.recorded();
       if (current.equals(expected)) {
         if (advance.delayMs() == 0) {
@@ -128,13 +129,20 @@ public final class CommitGuard {
     StoreAccess.awaitCompletion(new CompletableFuture<>(), delayNs);
   }
 
-  private <T> T updateSequence(SqlFunction<T> update) {
-    try {
-      return Connections.useSecondConnection(dataSource, update);
-    } catch (SQLException e) {
-      throw new ServiceException(
-          ServiceException.Kind.UNAVAILABLE,
-          "cannot check whether another copy of this store uses the database: " + e.getMessage());
+  /** Another advance holds its lock until the server's disk has its commit. */
+  private <T> T updateSequence(SqlFunction<T> update, long deadlineNs) {
+    while (true) {
+      try {
+        return Connections.useSecondConnection(dataSource, update);
+      } catch (SQLException e) {
+        if (!Connections.LOCK_TIMEOUT_STATE.equals(e.getSQLState())
+            || store.getMonotonicNs() >= deadlineNs) {
+          throw new ServiceException(
+              ServiceException.Kind.UNAVAILABLE,
+              "cannot check whether another copy of this store uses the database: "
+                  + e.getMessage());
+        }
+      }
     }
   }
 }

@@ -26,6 +26,8 @@ public final class Connections {
   /** The timeout of the tracker's background queries. */
   public static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
+  public static final String LOCK_TIMEOUT_STATE = "55P03";
+
   private Connections() {}
 
   public static void executeSql(Connection connection, String sql) throws SQLException {
