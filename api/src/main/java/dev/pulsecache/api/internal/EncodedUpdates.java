@@ -4,6 +4,7 @@ import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,23 @@ public final class EncodedUpdates {
           function.name(), function.argumentCodec(), argument, stored, outcome.value());
     }
     return outcome;
+  }
+
+  /**
+   * Throws {@link TypeConflictException} if the row that {@code function} has left differs from
+   * {@code expected} only in what the function does not declare. The caller's type may declare it
+   * or not, so neither answer is known to be right.
+   */
+  public static <V> void checkMismatch(
+      UpdateFunction<V, ?, ?> function, byte @Nullable [] row, byte @Nullable [] expected) {
+    Codec<V> codec = function.table().getCodec();
+    if (row != null
+        && Arrays.equals(JsonCodec.encodeExpectation(codec, codec.decode(row)), expected)) {
+      throw new TypeConflictException(
+          ("the batch expects a value after update function %s, but the row of table %s also has"
+                  + " fields of another version; test the value in the function")
+              .formatted(function.name(), function.table()));
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")

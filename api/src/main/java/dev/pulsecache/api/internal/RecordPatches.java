@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Codec;
 import java.lang.classfile.ClassModel;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -47,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordPatches {
   /** The origin of an {@code Optional} that is no component. */
   private static final String OTHER = "";
+
+  private static final ClassDesc OBJECTS = describeClass(Objects.class);
 
   private static final Set<ClassDesc> OPTIONAL_TYPES =
       Set.copyOf(ArgumentJson.OPTIONAL_TYPES.stream().map(RecordPatches::describeClass).toList());
@@ -145,6 +149,13 @@ public final class RecordPatches {
         case InvokeInstruction call -> {
           ClassDesc owner = call.owner().asSymbol();
           String name = call.name().stringValue();
+          if (operand != null && owner.equals(OBJECTS) && name.equals("requireNonNullElse")) {
+            operands.pop();
+            String tested = requireNonNullElse(operands.poll(), OTHER);
+            if (!tested.equals(OTHER) && !code.callsOptional(index - 1, "empty")) {
+              throw createRefusal(tested, method);
+            }
+          }
           followCall(
               new Call(owner, name, call.typeSymbol(), popArguments(call.typeSymbol(), operands)));
           if (OPTIONAL_TYPES.contains(owner) && call.opcode() != Opcode.INVOKESTATIC) {
@@ -293,7 +304,7 @@ public final class RecordPatches {
           : index + 1;
     }
 
-    private boolean callsOptional(int index, String name) {
+    boolean callsOptional(int index, String name) {
       return findOptionalMethod(index).equals(name);
     }
 

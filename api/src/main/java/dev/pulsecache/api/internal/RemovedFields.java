@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -54,6 +55,11 @@ final class RemovedFields {
   /** Those of the stored row if only certain removals count. */
   private @Nullable FieldCounts certainCounts;
 
+  /** Set with {@link #certainCounts}. Few rows need its trees. */
+  private @Nullable Supplier<ChangedObjects> changedObjectsParser;
+
+  private @Nullable ChangedObjects changedObjects;
+
   private RemovedFields(RowSchema schema, int maxMemberCount) {
     this.schema = schema;
     this.maxMemberCount = maxMemberCount;
@@ -70,12 +76,13 @@ final class RemovedFields {
 
   /**
    * Like {@link #findUnpermitted}, but returns only a path that has lost more members than the
-   * removal of whole objects explains.
+   * removal of whole objects explains. It explains none that a changed object lacks.
    */
   static @Nullable FieldPath findCertainRemoval(
       RowSchema schema, byte[] stored, byte[] replacement) {
     var finder = new RemovedFields(schema, 1);
     finder.certainCounts = FieldCounts.tryParse(stored);
+    finder.changedObjectsParser = () -> new ChangedObjects(stored, replacement);
     FieldCounts counts = FieldCounts.tryParse(replacement);
     List<Member> first =
         counts == null
@@ -180,8 +187,7 @@ final class RemovedFields {
       if (parser.nextToken() != JsonToken.VALUE_NULL
           && (certainCounts == null
               ? memberCount < objectCount
-              : certainCounts.countMembers(memberPath) - memberCount
-                  > Math.max(0, certainCounts.countObjects(path) - counts.countObjects(path)))
+              : isUnexplained(certainCounts, counts, path, memberPath))
           && !(node instanceof Node.Bean)
           && members.size() < maxMemberCount
           && !schema.isRemovable(path.getWildcardHash())
@@ -196,6 +202,20 @@ final class RemovedFields {
         readValue(parser, child, object.get(memberPath.name), memberPath, counts, mayHaveMoved);
       }
     }
+  }
+
+  private boolean isUnexplained(
+      FieldCounts before, FieldCounts after, FieldPath path, FieldPath memberPath) {
+    int lostCount = before.countMembers(memberPath) - after.countMembers(memberPath);
+    if (lostCount > Math.max(0, before.countObjects(path) - after.countObjects(path))) {
+      return true;
+    } else if (lostCount <= 0 || after.countMembers(memberPath) == after.countObjects(path)) {
+      return false;
+    }
+    if (changedObjects == null) {
+      changedObjects = requireNonNull(changedObjectsParser).get();
+    }
+    return changedObjects.lacksMember(path, memberPath);
   }
 
   private void visitValue(int index, Object value, FieldPath path, @Nullable Object counterpart) {

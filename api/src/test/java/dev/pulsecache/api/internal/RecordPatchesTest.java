@@ -130,14 +130,36 @@ class RecordPatchesTest {
                     }));
   }
 
+  record Merged(Optional<String> phone) {}
+
+  record Normalized(String name, Optional<String> phone) {}
+
+  @Test
+  void refusesFallbackOfTheJdkUnlessItIsEmpty() {
+    assertRefused(
+        Merged.class, (row, patch) -> Objects.requireNonNullElse(patch.phone(), row).orElse(""));
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                declareFunction(
+                    Normalized.class,
+                    (row, request) ->
+                        Objects.requireNonNullElse(request.phone(), Optional.empty())
+                            + Objects.requireNonNullElse(request.name(), "")
+                            + Objects.requireNonNullElse(row, request.phone())));
+  }
+
   record Indirect(Optional<String> phone) {}
+
+  private static <T> T selectValue(T value, T fallback) {
+    return value == null ? fallback : value;
+  }
 
   @Test
   @ExpectedToFail(
       value = "The check follows no value through a parameter of another type",
       withExceptions = AssertionError.class)
   void refusesComparisonInGenericMethod() {
-    assertRefused(
-        Indirect.class, (row, patch) -> Objects.requireNonNullElse(patch.phone(), row).orElse(""));
+    assertRefused(Indirect.class, (row, patch) -> selectValue(patch.phone(), row).orElse(""));
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of a, b and c, to which the configuration adds d and e. */
 class GroupGrowthTest extends GroupTestBase {
@@ -60,6 +61,26 @@ class GroupGrowthTest extends GroupTestBase {
 
   @Test
   void addedMembersExposeCopiesFromBeforeTheGrowth() throws IOException {
+    growAndRestoreEarlierMembers();
+
+    group.assertRefusalToRun();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The record of a member that no disk knows looks like a leftover of another store",
+      withExceptions = AssertionError.class)
+  void recordsOfEmptyAddedMembersExposeCopiesFromBeforeTheGrowth() throws IOException {
+    growAndRestoreEarlierMembers();
+    group.eraseDisk("d");
+    group.eraseDisk("e");
+
+    group.startAll();
+
+    assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
+  }
+
+  private void growAndRestoreEarlierMembers() throws IOException {
     finalizeUpgrade();
     group.stopAll();
     Map<String, Path> copies = new HashMap<>();
@@ -75,8 +96,6 @@ class GroupGrowthTest extends GroupTestBase {
       group.restoreDisk(id, copies.get(id));
       SyncRecord.deleteRecord(group.getSyncRecordFile(id), group.getDataDirectory(id));
     }
-
-    group.assertRefusalToRun();
   }
 
   @Test

@@ -234,15 +234,25 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The removed element seems to explain the missing member",
-      withExceptions = AssertionError.class)
   void earlierBuildRemovesNoMemberWhileItRemovesAnotherElement() {
     startStore();
     startDeployment();
     putProduct(READER, "cart", "[" + CAKE + "," + PIE + "]");
 
     assertOldBuildIsRefused(PRODUCTS.getKey("cart"), "[{\"name\":\"cake\"}]".getBytes(UTF_8));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the time of its first start shows the age of a build",
+      withExceptions = AssertionError.class)
+  void earlierBuildThatFirstRunsLaterRemovesNoMember() {
+    startStore();
+    startBuild(READER, "app", "new");
+    putProduct(READER, "cake", CAKE);
+    startBuild(WRITER, "app", "old");
+
+    assertOldBuildKeepsAllergens();
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -439,17 +440,19 @@ final class RowEvolutionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The store compares the function's row by its bytes",
-      withExceptions = AssertionError.class)
-  void expectationAfterUpdateIgnoresNewField() {
+  void expectationAfterUpdateIsRefusedIfOnlyANewFieldDiffers() {
     Key<OldUser> key = OLD_USERS.getKey("updated");
-    var batch = new Batch().update(key, ADD_VISITS, new OldUser(1)).expect(key, new OldUser(2));
-    runWithStore(store -> store.put(NEW_USERS.getKey("updated"), new NewUser(1, "a")));
+    Function<OldUser, Batch> createBatch =
+        expected -> new Batch().update(key, ADD_VISITS, new OldUser(1)).expect(key, expected);
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("updated"), new NewUser(1, "a"));
 
-    boolean isCommitted = cluster.evaluate("app-0", context -> context.getStore().commit(batch));
-
-    assertThat(isCommitted).isTrue();
+          assertThat(store.commit(createBatch.apply(new OldUser(3)))).isFalse();
+          assertThatThrownBy(() -> store.commit(createBatch.apply(new OldUser(2))))
+              .hasMessageContaining("test the value in the function");
+          assertThat(store.get(NEW_USERS.getKey("updated"))).hasValue(new NewUser(1, "a"));
+        });
   }
 
   @Test

@@ -132,6 +132,7 @@ public final class BatchEvaluator {
     long producedHeapBytes = 0;
     long growthBytes = 0;
     byte[] result = NO_BYTES;
+    Map<RowKey, UpdateFunction<?, ?, ?>> updaters = new HashMap<>();
     for (WriteOperation operation : operations) {
       if (isLate.getAsBoolean()) {
         return WriteReply.createError(
@@ -142,7 +143,12 @@ public final class BatchEvaluator {
       var key = new RowKey(row.key());
       producedHeapBytes -= getHeapBytes(row);
       if (operation instanceof WriteOperation.Expect) {
-        if (!Arrays.equals(row.value(), readValue(key, writeRows))) {
+        byte[] value = readValue(key, writeRows);
+        if (!Arrays.equals(row.value(), value)) {
+          UpdateFunction<?, ?, ?> updater = updaters.get(key);
+          if (updater != null) {
+            EncodedUpdates.checkMismatch(updater, value, row.value());
+          }
           return EXPECTATION_FAILED;
         }
         continue;
@@ -178,6 +184,7 @@ public final class BatchEvaluator {
                 apply.argumentFingerprint());
         row = new KeyValue(row.key(), update.value(), keepsStamps ? update.stamp() : RowStamp.NONE);
         result = update.result();
+        updaters.put(key, function);
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
       }
       if (operation instanceof WriteOperation.Put(_, RowWriter writer) && writer != null) {
