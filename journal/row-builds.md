@@ -47,7 +47,7 @@ A model tester broke three parts of the first version:
 ## What remains
 
 Binary content; writers of different services; update functions; Spring and gRPC applications, which have no build; old and new workers behind one sidecar;
-a change that only a setting or a flag selects; a move of such a row to another key; and a put that drops a member from one array element
-while it removes another element.
+a change that only a setting or a flag selects; and a move of such a row to another key.
+[Limits of the row checks](row-check-limits.md) says which of these no check can see.
 
 Two versions of a sidecar's application that started together often got the same millisecond, which identifies a build, so the old one erased a member in 4 of 8 runs of the original script. A build now claims its time in a row of its own (`RowBuildTest.buildsThatStartInOneMillisecondDiffer`). A repeated declaration keeps the time of the first. Two builds that first run more than 10 s apart are still ordered by that time, even if the later one is the older code.

@@ -13,4 +13,6 @@
 | Refuse such records for writes, or such requests | It refuses ordinary optional arguments. |
 | A three-state `Patch<T>` | It leaves the existing handler as it is. |
 
-Still open: a comparison behind an interface or in a generic method, and a handler that simply treats empty as "clear".
+`Objects.requireNonNullElse(patch.phone(), stored)` is now refused too, unless the fallback is empty (`refusesFallbackOfTheJdkUnlessItIsEmpty`).
+
+Still open: a comparison behind an interface or in another generic method, and a handler that simply treats empty as "clear".

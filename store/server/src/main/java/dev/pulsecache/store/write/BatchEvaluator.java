@@ -186,6 +186,8 @@ public final class BatchEvaluator {
         result = update.result();
         updaters.put(key, function);
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
+      } else {
+        updaters.remove(key);
       }
       if (operation instanceof WriteOperation.Put(_, RowWriter writer) && writer != null) {
         row = applyPut(row, writer, writeRows);
