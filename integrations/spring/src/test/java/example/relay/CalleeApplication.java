@@ -121,6 +121,17 @@ class CalleeApplication {
     return "hello";
   }
 
+  @GetMapping("/login")
+  ResponseEntity<String> setCookie(@RequestParam String cookie) {
+    return ResponseEntity.ok().header("Set-Cookie", cookie).body("welcome");
+  }
+
+  @PulseCacheable(cacheAtCallers = true)
+  @GetMapping("/session")
+  String getCookies(@RequestHeader(name = "Cookie", defaultValue = "none") String cookies) {
+    return cookies;
+  }
+
   @GetMapping("/moved")
   ResponseEntity<String> redirectToLogo() {
     return ResponseEntity.status(302).header("Location", "/logo").body("moved");

@@ -139,6 +139,12 @@ class CallerApplication {
     return restClient.get().uri(calleeUrl + "/greeting").retrieve().body(String.class);
   }
 
+  @PulseCacheable
+  @GetMapping("/session")
+  String fetchSession() {
+    return restClient.get().uri(calleeUrl + "/session").retrieve().body(String.class);
+  }
+
   /** Returns the cookies that the callee got, and how the client has parsed {@code cookie}. */
   @GetMapping("/cookies")
   String exchangeCookies(@RequestParam String cookie) {

@@ -65,6 +65,12 @@ class TransparencyTest {
     "tenant=north"
   };
 
+  private static final String[] COOKIE_SETTINGS = {
+    "--spring.http.clients.cookie-handling=enable",
+    "--spring.http.clients.imperative.factory=jdk",
+    "--spring.http.clients.reactive.connector=jdk"
+  };
+
   @AutoClose static StoreCluster cluster;
   @AutoClose static ConfigurableApplicationContext plainCallee;
   @AutoClose static ConfigurableApplicationContext plainCaller;
@@ -282,6 +288,48 @@ class TransparencyTest {
     assertThat(sendGet(caller, target).body())
         .startsWith("a=1; b=2")
         .isEqualTo(sendGet(plainCaller, target).body());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rest-client", "web-client"})
+  void sendsCookiesThatTheClientKeeps(String client) {
+    try (var plain = startPlainCaller(COOKIE_SETTINGS);
+        var cached = startCaller("timed-0", COOKIE_SETTINGS)) {
+      for (String cookie :
+          List.of(
+              "a=1; Path=/",
+              "b=2; Path=/other",
+              "c=3; Expires=Fri, 01 Jan 2100 00:00:00 GMT",
+              "a=; Path=/; Max-Age=0")) {
+        for (String target :
+            List.of("/login?cookie=" + URLEncoder.encode(cookie, UTF_8), "/session")) {
+          assertThat(sendCall(cached, client, target, 0))
+              .as(cookie)
+              .startsWith("200")
+              .isEqualTo(sendCall(plain, client, target, 0));
+        }
+      }
+      assertThat(sendCall(cached, client, "/session", 0)).endsWith("c=3");
+    }
+  }
+
+  @Test
+  void dropsResultOfCallWithoutCookie() {
+    try (var cached = startCaller("timed-0", COOKIE_SETTINGS)) {
+      waitUntil(
+          () ->
+              sendGet(cached, "/session")
+                  .headers()
+                  .allValues("Cache-Status")
+                  .contains("pulse; hit"));
+
+      for (String cookie : List.of("a=1", "a=2")) {
+        sendCall(cached, "rest-client", "/login?cookie=" + cookie, 0);
+        for (int index = 0; index < 3; index++) {
+          assertThat(sendGet(cached, "/session").body()).isEqualTo(cookie);
+        }
+      }
+    }
   }
 
   /** As the JDK's client does. Reactor Netty sends the bytes, which Tomcat refuses. */

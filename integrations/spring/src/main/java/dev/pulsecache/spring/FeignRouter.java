@@ -108,7 +108,8 @@ public final class FeignRouter implements Capability, PriorityOrdered {
         new CallSettings(
             options.isFollowRedirects(),
             Duration.ofMillis(options.readTimeoutMillis()),
-            /* decompressesBody= */ true);
+            /* decompressesBody= */ true,
+            /* cookies= */ null);
     HttpMessage response =
         calls.sendRequest(request.httpMethod().name(), uri, headers, body, settings);
     Map<String, Collection<String>> responseHeaders = new LinkedHashMap<>();

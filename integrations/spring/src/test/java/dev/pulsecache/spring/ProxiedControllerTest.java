@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
@@ -39,6 +40,13 @@ class ProxiedControllerTest {
 
   static class FinalAttributeController extends PriceController {
     @ModelAttribute
+    public final int getVat() {
+      return vatPercent;
+    }
+  }
+
+  /** Only the application's own code calls it. */
+  static class FinalHelperController extends PriceController {
     public final int getVat() {
       return vatPercent;
     }
@@ -76,6 +84,11 @@ class ProxiedControllerTest {
       return netCents + cents;
     }
 
+    /** Only the target calls a template method. */
+    protected final int getNetCents() {
+      return netCents;
+    }
+
     static int addVat$default(ConstantController controller) {
       return controller.addVat(0);
     }
@@ -98,10 +111,19 @@ class ProxiedControllerTest {
     assertThat(Requests.waitForHit(TestServices.back, "/proxied/gross")).isEqualTo("120");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A proxy has only the values of its bean's final fields",
+      withExceptions = AssertionError.class)
+  void readsFieldThroughProxy() {
+    assertThat(TestServices.back.getBean(ConstantController.class).netCents).isEqualTo(100);
+  }
+
   static Stream<Object> listControllers() {
     return Stream.of(
         new PrivateHandlerController(),
         new FinalAttributeController(),
+        new FinalHelperController(),
         new DefaultArgumentController(),
         new InheritingController());
   }

@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readTimeout null if the client has none
  * @param decompressesBody whether the client decodes a response's {@code Content-Encoding}
+ * @param cookies null if the client keeps none
  */
 public record CallSettings(
-    boolean followsRedirects, @Nullable Duration readTimeout, boolean decompressesBody) {
+    boolean followsRedirects,
+    @Nullable Duration readTimeout,
+    boolean decompressesBody,
+    @Nullable CookieJar cookies) {
   public CallSettings {
     readTimeout = readTimeout != null && readTimeout.isPositive() ? readTimeout : null;
   }
@@ -29,10 +33,14 @@ public record CallSettings(
         Transports.readField(transport, "httpClient") instanceof HttpClient client
             ? client.followRedirects() != HttpClient.Redirect.NEVER
             : followsRedirects;
-    return new CallSettings(follows, timeout, decompressesBody);
+    return new CallSettings(follows, timeout, decompressesBody, cookies);
   }
 
   CallSettings withDecompression(boolean isEnabled) {
-    return new CallSettings(followsRedirects, readTimeout, isEnabled);
+    return new CallSettings(followsRedirects, readTimeout, isEnabled, cookies);
+  }
+
+  CallSettings withCookies(@Nullable CookieJar jar) {
+    return new CallSettings(followsRedirects, readTimeout, decompressesBody, jar);
   }
 }

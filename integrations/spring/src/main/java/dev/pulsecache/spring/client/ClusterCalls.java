@@ -55,7 +55,11 @@ public final class ClusterCalls {
   /** Every HTTP client sends one. A constant lets all callers share the callee's results. */
   private static final String USER_AGENT = "pulse-cache";
 
+  private static final MissCause COOKIES =
+      MissCause.create("shared_state", "its HTTP client keeps cookies of a service that it called");
+
   private final CallSettings defaultSettings;
+  private final Set<String> servicesReadWithoutCookies = ConcurrentHashMap.newKeySet();
   private final Set<String> loggedTransports = ConcurrentHashMap.newKeySet();
   private final EmbeddedNode node;
   private final Credentials credentials;
@@ -71,7 +75,8 @@ public final class ClusterCalls {
         new CallSettings(
             settings.redirects() != HttpRedirects.DONT_FOLLOW,
             settings.readTimeout(),
-            /* decompressesBody= */ true);
+            /* decompressesBody= */ true,
+            /* cookies= */ null);
     this.credentials = credentials;
     this.tracerBaggage = new Input.Baggage(baggage);
     this.node = node;
@@ -119,7 +124,7 @@ public final class ClusterCalls {
     TrackingScope.attributeOperation().recordLinkRequest();
     URI target = uri;
     for (int redirectCount = 0; ; redirectCount++) {
-      HttpMessage response = sendOnce(method, target, headers, body, settings.readTimeout());
+      HttpMessage response = sendWithCookies(method, target, headers, body, settings);
       target =
           settings.followsRedirects() && isRead(method) && redirectCount < MAX_REDIRECT_COUNT
               ? findRedirectTarget(target, response)
@@ -127,6 +132,60 @@ public final class ClusterCalls {
       if (target == null) {
         return settings.decompressesBody() ? ContentCodings.decompressResponse(response) : response;
       }
+    }
+  }
+
+  /** The jar is state that is in no key, so only a call that it does not affect is cacheable. */
+  private HttpMessage sendWithCookies(
+      String method, URI uri, HttpHeaders originalHeaders, byte[] body, CallSettings settings)
+      throws IOException {
+    CookieJar jar = settings.cookies();
+    if (jar == null) {
+      return sendOnce(method, uri, originalHeaders, body, settings.readTimeout());
+    }
+    HttpHeaders headers = HttpHeaders.copyOf(originalHeaders);
+    String cookies = useJar(() -> jar.formatHeader(uri));
+    if (!cookies.isEmpty()) {
+      headers.add(HttpHeaders.COOKIE, cookies);
+    }
+    HttpMessage response = sendOnce(method, uri, headers, body, settings.readTimeout());
+    String service = uri.getAuthority();
+    List<String> newCookies = response.getHeaderValues(HttpHeaders.SET_COOKIE);
+    boolean isAffected =
+        useJar(
+            () -> {
+              if (!newCookies.isEmpty()) {
+                jar.storeCookies(uri, newCookies);
+                dropReadsWithoutCookies(service);
+              } else if (cookies.isEmpty()) {
+                // A cookie that is stored after the next line therefore drops this read.
+                servicesReadWithoutCookies.add(service);
+                return !jar.formatHeader(uri).isEmpty();
+              }
+              return true;
+            });
+    if (isAffected) {
+      TrackingScope.attributeOperation().markUncacheable(COOKIES);
+    }
+    return response;
+  }
+
+  private void dropReadsWithoutCookies(String service) {
+    if (servicesReadWithoutCookies.remove(service)) {
+      String endpoint = HttpService.of(service).readEndpoint().getName();
+      node.serviceNode
+          .clearCache(key -> key.getEndpoint().equals(endpoint))
+          .thenCompose(_ -> node.serviceNode.awaitRevocations())
+          .orTimeout(node.getTimeoutNs(), TimeUnit.NANOSECONDS)
+          .join();
+    }
+  }
+
+  private static <T> T useJar(Callable<T> task) throws IOException {
+    try {
+      return callUnobserved(task);
+    } catch (Exception e) {
+      throw new IOException("cannot read or store the client's cookies", e);
     }
   }
 
@@ -220,7 +279,7 @@ public final class ClusterCalls {
   }
 
   /** The thread and the wait of {@code task} belong to a call, which is tracked as a whole. */
-  private static HttpMessage callUnobserved(Callable<HttpMessage> task) throws Exception {
+  private static <T> T callUnobserved(Callable<T> task) throws Exception {
     return ThreadState.callWithState(thread -> thread.callUnobserved(task::call));
   }
 

@@ -72,6 +72,7 @@ public record RestClientRouter(
         calls
             .getDefaultSettings()
             .withOptionsOf(factory)
+            .withCookies(calls.isDeclaredTransport(factory) ? null : CookieJar.createFor(factory))
             .withDecompression(!(factory instanceof SimpleClientHttpRequestFactory));
     return (uri, method) -> new LinkRequest(calls, settings, uri, method);
   }

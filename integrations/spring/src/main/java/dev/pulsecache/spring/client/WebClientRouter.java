@@ -68,7 +68,11 @@ public record WebClientRouter(
             || (isJdkConnector && Transports.hasStatelessJdkClient(connector))
             || calls.isDeclaredTransport(connector);
     CallSettings settings =
-        calls.getDefaultSettings().withOptionsOf(connector).withDecompression(!isJdkConnector);
+        calls
+            .getDefaultSettings()
+            .withOptionsOf(connector)
+            .withCookies(CookieJar.createFor(connector))
+            .withDecompression(!isJdkConnector);
     builder.clientConnector(new WebClientRouter(calls, connector, isReplaceable ? settings : null));
   }
 

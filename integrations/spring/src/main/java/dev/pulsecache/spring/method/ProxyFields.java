@@ -1,5 +1,6 @@
 package dev.pulsecache.spring.method;
 
+import dev.pulsecache.determinism.ApplicationCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -34,8 +35,8 @@ import org.springframework.web.service.annotation.HttpExchange;
 /**
  * A proxy cannot pass a private, final or static method, or a package-private one of another
  * package, on to its target, so such a method reads the proxy's own fields. The proxy gets the
- * values of the final ones. A bean on which Spring would call such a method is rejected if that may
- * use any other field.
+ * values of the final ones. A bean on which Spring or another bean can call such a method is
+ * rejected if that may use any other field.
  */
 final class ProxyFields {
   /** Spring calls a method with one of these on the bean that the context holds. */
@@ -68,6 +69,7 @@ final class ProxyFields {
   /** Throws if a method of {@code beanClass} may use a field that its proxy lacks. */
   static void checkMethods(Class<?> beanClass) {
     Class<?> type = ClassUtils.getUserClass(beanClass);
+    ApplicationCode.addOrganization(type);
     List<String> fieldNames =
         listInstanceFields(type).stream()
             .filter(field -> !Modifier.isFinal(field.getModifiers()))
@@ -79,7 +81,7 @@ final class ProxyFields {
     List<Method> methods = List.of(ReflectionUtils.getAllDeclaredMethods(type));
     for (Method method : methods) {
       if (runsOnProxy(method, type)
-          && (isCallback(method) || computesDefaults(method, methods))
+          && (isCallback(method) || isFinalEntryPoint(method) || computesDefaults(method, methods))
           && mayUseField(method, type, fieldNames, new HashSet<>())) {
 
         throw new IllegalStateException(
@@ -107,6 +109,15 @@ final class ProxyFields {
     return method.getDeclaringClass() != Object.class
         && (!isOverridable
             || (modifiers & (Modifier.PRIVATE | Modifier.FINAL | Modifier.STATIC)) != 0);
+  }
+
+  /** Other beans can call it. The target itself calls a protected one, and a library's usually. */
+  private static boolean isFinalEntryPoint(Method method) {
+    int modifiers = method.getModifiers();
+    return Modifier.isFinal(modifiers)
+        && (modifiers & (Modifier.PRIVATE | Modifier.PROTECTED | Modifier.STATIC)) == 0
+        && ApplicationCode.isSelected(
+            method.getDeclaringClass().getName(), method.getDeclaringClass().getProtectionDomain());
   }
 
   /** Only the target itself calls a private function. */
