@@ -16,6 +16,7 @@
 
 - **A mistake found by reading:** the commit check calls `pulse.bind_cluster` while the binding has no cluster, which is also so after a detach. A commit that raced the detach would have
   been refused for lack of the key, so the check now skips that call.
+- **A regression, found by a model tester:** With `preferQueryMode=simple`, the driver ran each statement of the binding as a transaction, so the key was lost, and an instance with a longer lease never cached. The binding is now one explicit transaction.
 - **Tests:** `PrivilegeTest.refusesReaderWithoutServiceKey`, which was an expected failure, and `readOnlyServiceCachesAfterAnotherHasShownTheKey`. The tests of the
   privileges now clear the hash first, since the key would decide otherwise.
 - **Remainder:** Until the first service has used a newly installed or attached database, and before the finalization, a reader can still do it

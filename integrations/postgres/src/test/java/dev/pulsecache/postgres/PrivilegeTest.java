@@ -82,9 +82,11 @@ final class PrivilegeTest extends TrackerTestBase {
     assertFresh(createPriceQuery(1), "100", UPDATE, "5");
   }
 
-  @Test
-  void readOnlyServiceCachesAfterAnotherHasShownTheKey() throws SQLException {
-    var database = StoreCopyTest.createDatabase(connection, "keyed");
+  @ParameterizedTest
+  @ValueSource(strings = {"extended", "simple"})
+  void readOnlyServiceCachesAfterAnotherHasShownTheKey(String queryMode) throws SQLException {
+    var database = StoreCopyTest.createDatabase(connection, "keyed_" + queryMode);
+    database.setProperty("preferQueryMode", queryMode);
     try (Connection admin = database.getConnection();
         var first = new PostgresTracker(database)) {
       executeSql(admin, "GRANT SELECT ON prices TO PUBLIC");

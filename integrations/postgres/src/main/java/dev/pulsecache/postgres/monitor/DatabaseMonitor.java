@@ -525,15 +525,17 @@ public final class DatabaseMonitor implements AutoCloseable {
       Connection connection, InternalQueries queries, Session.Database database)
       throws UncacheableException {
     try {
+      String bindingSql =
+          "SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d';COMMIT"
+              .formatted(registerIfCurrent(queries, database), getLeaseMs(), database.sourceId());
+      ServiceKey key =
+          ServiceKey.fetch(
+              store, database.sourceId(), store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+      // With preferQueryMode=simple, each statement would be a transaction by itself.
+      connection.setAutoCommit(false);
       // The sessions of a reader may be read-only by default. Open DDL locks the row.
-      ServiceKey.fetch(
-              store, database.sourceId(), store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS)
-          .executeWithKey(
-              connection,
-              "SET TRANSACTION READ WRITE; SET LOCAL lock_timeout = '1s'",
-              "SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
-                  .formatted(
-                      registerIfCurrent(queries, database), getLeaseMs(), database.sourceId()));
+      key.executeWithKey(
+          connection, "SET TRANSACTION READ WRITE; SET LOCAL lock_timeout = '1s'", bindingSql);
     } catch (SQLException e) {
       logger.warn("Cannot attach the database to this cluster: {}", e.toString());
     }
