@@ -38,3 +38,10 @@ The price is that new code cannot be declared while that row's shard is down, an
 - **`sock_diag` stays** for `/readyz` and for the user check under TLS. Probing by connections would appear in the application's logs. It needs
   no shared process namespace, and no deploy depends on it.
 - **The reason `unmarked_response` takes the wire code of `unobservable_application`,** so a process of the previous release can decode it.
+
+## An input that bypasses the proxy
+
+No rule in the sidecar can fix this. Take two applications that send the same marked response after the same tracked calls; one also reads a file. Until the file changes, the
+sidecar gets the same bytes from both. It must hit for the first, so it hits for the second, and the change of the file sends it nothing. A repeated run would catch only inputs that differ on
+every run, such as a random number, and the audit already samples that. Only the operating system sees the difference, and tracing an application's system calls cannot attribute
+them to a request, nor see its memory. The bound is `trusted_result_lifetime`, and `ApplicationVersionTest.noticesAChangedFile` is the expected failure. This is an argument; nothing was built.

@@ -7,3 +7,5 @@
 - **Test:** `WriteOutcomeTest.failureAfterUndeclaredUseOfOutsideSystemIsPartial`
 - **Cost:** A write handler that uses an unlisted library or a mutable shared field fails with 504, where it had 503 or 500. Writes pay for the checks. A declared member is trusted to have no effect: a second policy without declarations would restore every hook that `SolePolicy` removes from reads.
 - **Still open:** A model tester of the fix got 503 after an effect through a `@PulseConstant` object, and after an assignment to a shared field, which has no hook outside Spring (`WriteOutcomeTest.failureAfterUseOfDeclaredObjectIsPartial`).
+- **Left to try:** Count a failure as partial whenever the write handler's service has any declaration. That needs no hook, but no write of such a service would be safe to retry. Or keep the hook of a declared
+  member only in classes that a write handler has run; its cost to reads that share those classes is unmeasured. Neither was built.
