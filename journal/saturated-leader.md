@@ -26,3 +26,5 @@ Each is one simulated run. In `SaturatedLeaderTest`, the only leader is on a hos
 So the handover cost 3,000 more refusals, and had not yet paid for them when the run ended. It took two elections, because the model's cold successor was silent for longer than the timeout while it reclaimed 77,000 keys.
 
 In a zone's crash on 15 hosts, several of which were saturated for 15 s, no leader handed over. The run with the 68% was not repeated, and no real machine has run this rule.
+
+On real machines the rule did harm, and it [was deleted](bugs/voluntary-handovers.md).

@@ -21,3 +21,5 @@ My first version left a domain healthy after a review that a slow answer had end
 ## Still open
 
 The *start* of a mark needs one fast sibling, and a process on the judge's own host can be that sibling. A slow host may therefore still mark a healthy zone for about a second at a time. Whether that matters needs a run on slow hosts.
+
+[A later change](healthy-zones-marked.md) compares the round trips with those of most siblings.
