@@ -49,14 +49,18 @@ public final class JvmCommand {
           "-XX:InlineSmallCode=1000");
 
   /**
-   * By default, C2 omits the branches that have not run yet. A first invalidation or a fault then
-   * discards the compiled hot methods just when they are needed. Without branch profiles, it
-   * compiles all of them. A trap limit of 0 would too, but it also disables intrinsics, which costs
-   * 7% of the CPU time. See journal/default-codec-goodput.md.
+   * C2 omits the branches and types that have not occurred yet, so a fault discards compiled hot
+   * methods just when they are needed. With a trap limit of 1, it stops doing so in a method that
+   * has been discarded once, and in the callers that inline it. A limit of 0 halves the compiling
+   * after a fault, but disables intrinsics, which makes warm code 10% slower. Set it where faults
+   * matter more than that. See journal/request-cpu.md.
    */
-  private static final List<String> NO_SPECULATION_OPTIONS =
+  private static final List<String> SPECULATION_OPTIONS =
       List.of(
-          "-XX:+UnlockDiagnosticVMOptions", "-XX:-C1ProfileBranches", "-XX:-UseTypeSpeculation");
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:PerMethodTrapLimit=1",
+          "-XX:PerBytecodeTrapLimit=1",
+          "-XX:-UseTypeSpeculation");
 
   private JvmCommand() {}
 
@@ -79,7 +83,7 @@ public final class JvmCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_OPTIONS);
     command.add("-javaagent:" + ApplicationCode.getAgentJar());
-    command.addAll(NO_SPECULATION_OPTIONS);
+    command.addAll(SPECULATION_OPTIONS);
     int coreCount = Runtime.getRuntime().availableProcessors();
     long processCount = Math.max(1, countProcessesOnHost(config, process));
     var heap =
