@@ -57,3 +57,16 @@ that put one beside each `auth` instance, at 1.69 times the mean load. With dedi
 | After | 4,834 | 12,861 | 19,797 | 348,236 |
 
 In each pair the last error came in the same second, or one earlier.
+
+## Cold caches
+
+On [270 machines](slow-fleet.md#three-fifths-of-the-size), the hosts that refused calls were mostly those with a shop's whole chain from `product_card` to `store_db`. With warm caches that chain is nearly idle, but those caches were still filling, as they are after a zone's loss.
+The estimate now takes a share of its totals from the cold sample. To choose it, a non-negative regression of the measured hosts on their services (correlation 0.68 to 0.77) predicted the fullest host of each placement. It ignores which calls stay on a host.
+
+| Cold share | 0 | 0.1 | **0.2** | 0.4 |
+|---|--:|--:|--:|--:|
+| Cores in seconds 110 to 140 | 3.59 | 3.23 | 3.20 | 3.36 |
+| Packets, 1,000/s, in those seconds | 28.1 | 27.2 | 25.1 | 24.8 |
+| Packets in seconds 210 to 270 | 34.0 | 30.7 | 30.6 | 32.3 |
+
+The 90th percentile hardly changes, so this is no cure for that run. It changes the benchmark's deployment, and not the product.

@@ -21,6 +21,12 @@ import java.util.Map;
 public final class LoadEstimate {
   private static final double MAX_ARRIVAL_COUNT = 50_000;
 
+  /**
+   * The share of the requests that find cold caches. Hosts are fullest while caches fill, after a
+   * start or a zone's loss, and misses load other services than hits do.
+   */
+  private static final double COLD_SHARE = 0.2;
+
   private static final double HANDLER_RUN_CPU_S = 5e-6;
 
   // The CPU time at each end of a link.
@@ -88,11 +94,12 @@ public final class LoadEstimate {
     var coldTotals = sumByRoles(rates);
     rates.keySet().removeIf(flow -> !coldTotals.containsKey(flow.listRoles()));
     rates.replaceAll(
-        (flow, amount) ->
-            totalRate
-                * warmTotals.getOrDefault(flow.listRoles(), 0.0)
-                * amount
-                / requireNonNull(coldTotals.get(flow.listRoles())));
+        (flow, amount) -> {
+          double warmRatio =
+              warmTotals.getOrDefault(flow.listRoles(), 0.0)
+                  / requireNonNull(coldTotals.get(flow.listRoles()));
+          return totalRate * amount * (COLD_SHARE + (1 - COLD_SHARE) * warmRatio);
+        });
     return new LoadEstimate(rates);
   }
 

@@ -109,7 +109,8 @@ class PlacementTest {
 
     // Half of 100 calls a second, at 1 ms and 100 lookups each.
     assertThat(estimate.getProcessLoad(new ProcessId("wide", 0))).isBetween(0.08, 0.12);
-    assertThat(estimate.getProcessLoad(new ProcessId("narrow", 0))).isZero();
+    // It only fills caches: a fifth of 100 runs in the sample's 5 s, and their wake-ups.
+    assertThat(estimate.getProcessLoad(new ProcessId("narrow", 0))).isBetween(0.004, 0.008);
     assertThat(estimate.getProcessLoad(ProcessId.CLIENT)).isFinite();
   }
 
