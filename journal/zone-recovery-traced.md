@@ -1,11 +1,11 @@
 # What the recovery from a fault waits for
 
-**The partition and the churn still miss their limits.** `pullwick-faults.yaml` met all 16 objectives in its one run. No run had a violation.
+**No run met all limits of the zone faults or of the churn.** `pullwick-faults.yaml` met all 16 objectives in its one run. No run had a violation.
 
 ## Method
 
 The runs had a virtual machine with 32 cores to themselves, though not the same one, and its host had other tenants. A script read each thread's CPU time every 2 s. The commands are those of `measure-speed.sh` (`zone-faults` at 9,046 requests/s,
-`instance-churn`, `instance-faults`). Only run 5 lasted until the crash. Every run is listed, and no build ran three times, so **no difference between two rows is an established gain or loss.**
+`instance-churn`, `instance-faults`). Only runs 5 and 7 lasted until the crash. Every run is listed, and no build ran three times, so **no difference between two rows is an established gain or loss.**
 
 ## Zone faults
 
@@ -19,15 +19,16 @@ A pair is the read p99 in ms and the errors in percent. A fault's cell has the l
 | 4 | The same, with C2 at nice 19 | 162 | **1,679, 30** | Overloaded throughout | | | 4 |
 | 5 | `95f8a26a` | 47 | **279**, 0.03 | 0.25; 90, 0; **107**, 0 | **3.40**; **122, 0.12**; 46, 0 | **3.00**; **1,425, 22**; **160, 0.85** | 5 |
 | 6 | Slightly later, with a trace | 3 | 34, 0 | 0.38; 43, 0; 35, 0 | 1.70; 46, 0; 46, 0 | 1.29; **106, 0.69**; **108**, 0.09 | 4 |
+| 7 | `40cf9616` | 9 | 69, 0 | 0.25; **146**, 0; 68, 0 | **6.52**; 94, **0.3**; 36, 0 | 0.29; 78, 0.06; **122**, 0 | 3 |
 
-The crash of run 5 met its limits: 0.26; 68, 0; 28, 0.
+The crash met its limits in both: 0.26; 68, 0; 28, 0, and 0; 38, 0; 25, 0. In run 7, writes took up to 5 s in the slow zone's first five seconds; that was not traced.
 
 | Finding | Evidence |
 |---|---|
 | The survivors lack CPU time. | Event loops and handlers use 12 to 13 cores before a fault, and two zones have 16. In the 6 s after a fault, the compilers take another 6.5 to 8.4 cores of all three zones, and 4.5 in the next 8 s. That holds for the third fault too. |
 | The partition is the third fault, and finds most leaders in one zone. | The pause loses one or two of the five leaders. By the order of succession, three more then move to zone 2, and none has returned 35 s later. |
-| One survivor takes all of those leaders. | Zone 0 won all 24 elections of the six partitions, also against preferred replicas in zone 1. The crash divided them as intended. The cause was not found; a later log wins over the order. |
-| The read p99 before any fault follows the [leader warm-up](leader-warm-up.md). | When the last of the 25 replicas finished it at second 50, 135 and 232, that p99 was 21, 34 and 279 ms, and C2 used 1.2, 2.5 and 4.1 cores. `873293dc` and `47c3b941` postponed and stretched the warm-up, and lie between the builds of [the suspected regression](final-figures.md#the-last-build). This is a correlation: a slow machine also delays the warm-up. |
+| One survivor takes all of those leaders. | Zone 0 won all 27 elections of the seven partitions, also against preferred replicas in zone 1. The crash divided them as intended. The cause was not found; a later log wins over the order. |
+| The read p99 before any fault follows the [leader warm-up](leader-warm-up.md). | When the last of the 25 replicas finished it at second 50, 135, 232 and 251, that p99 was 21, 34, 279 and 69 ms, and C2 used 1.2, 2.5, 4.1 and 3.3 cores. `873293dc` and `47c3b941` postponed and stretched the warm-up, and lie between the builds of [the suspected regression](final-figures.md#the-last-build). This is a correlation: a slow machine also delays the warm-up. |
 | Admission limits overshoot. | In run 6, the survivors' gateways had limits of 1,000 to 22,500, and most had 2,000 to 3,000 requests waiting, 2 to 6 s after the partition. |
 
 The regression of the partition was not confirmed: the old build failed it too, but with heavy steal.
