@@ -27,8 +27,6 @@ public final class AdmissionController {
   /** Ordinary writes can empty a smaller cache. */
   private static final int MIN_LOST_RESULT_COUNT = 1000;
 
-  private static final long WIDE_FAULT_PERIOD_NS = 10_000_000_000L;
-
   /** A client's request. The controller calls exactly one of the first two methods. */
   public interface Request {
     void startWork(Permit permit);
@@ -44,6 +42,7 @@ public final class AdmissionController {
   private record QueueKey(String endpointName, Criticality criticality) {}
 
   final Clock clock;
+  final WideCongestionDetector wideCongestion = new WideCongestionDetector();
   boolean isCompilerBusy;
 
   private final Map<QueueKey, EndpointQueue> queues = new ConcurrentHashMap<>();
@@ -54,7 +53,6 @@ public final class AdmissionController {
   long lastShardOutageNs = Long.MIN_VALUE;
 
   private BooleanSupplier compilerCheck = () -> false;
-  private long wideFaultEndNs = Long.MIN_VALUE;
   private long lastTickNs;
   private long peakResultCount;
   private int instanceCount = 1;
@@ -84,7 +82,7 @@ public final class AdmissionController {
       long nowNs = clock.getMonotonicNs();
       queues.values().forEach(queue -> queue.recordFault(nowNs));
       peakResultCount = newResultCount;
-      wideFaultEndNs = nowNs + WIDE_FAULT_PERIOD_NS;
+      wideCongestion.recordFault(nowNs);
     }
     peakResultCount = Math.max(peakResultCount, newResultCount);
   }
@@ -92,15 +90,7 @@ public final class AdmissionController {
   /** Reports that reads are waiting for a shard that has no leader. */
   public void recordShardOutage(long nowNs) {
     lastShardOutageNs = nowNs;
-    wideFaultEndNs = nowNs + WIDE_FAULT_PERIOD_NS;
-  }
-
-  /**
-   * Returns whether a fault has recently affected most results. Every notice then counts in full,
-   * because a backlog of cold requests would overload the cluster before most calls report it.
-   */
-  boolean isAfterWideFault(long nowNs) {
-    return nowNs < wideFaultEndNs;
+    wideCongestion.recordFault(nowNs);
   }
 
   public int getWaitingCount() {
@@ -124,12 +114,15 @@ public final class AdmissionController {
   }
 
   Permit createPermit(EndpointQueue queue, long nowNs) {
+    wideCongestion.recordStart();
     var permit = new Permit(queue, nowNs);
     permits.add(permit);
     return permit;
   }
 
   public void tick(long nowNs) {
+    wideCongestion.tick(
+        queues.values().stream().anyMatch(EndpointQueue::isShedding), nowNs - lastTickNs, nowNs);
     permits.removeIf(permit -> permit.checkSlotReleased(nowNs));
     isCompilerBusy = compilerCheck.getAsBoolean();
     double maxUsedShare = 0;

@@ -1,7 +1,7 @@
 package dev.pulsecache.runtime.admission;
 
-import dev.pulsecache.protocol.Clock;
-import java.util.function.IntConsumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The share of the calls to one endpoint or table that meet a queue. Unless most do, their notices
@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
  *
  * <p>A request with many calls nearly always meets one of a few slow instances, so the entry
  * instance cannot tell them from a slow cluster. The direct caller can, because it counts calls.
+ * One instance of several is a minority even if it gets all of them, as the only one in its zone.
  */
 public final class CongestionShare {
   /** Above one half, so that one of two instances is a minority. */
@@ -18,38 +19,42 @@ public final class CongestionShare {
   private static final double WINDOW_NS = 100e6;
   private static final int WINDOW_CALL_COUNT = 32;
 
+  /** For this long after two peers have reported, the notices come from several. */
+  private static final long PEER_WINDOW_NS = 2_000_000_000L;
+
   private double callCount = WINDOW_CALL_COUNT;
   private double reportedCount;
   private long lastCallNs;
+  private @Nullable Object lastReportingPeer;
+  private long severalPeersEndNs = Long.MIN_VALUE;
 
-  /** Counts a call, and returns the listener for its notices, which precedes {@code listener}. */
-  public IntConsumer startCall(IntConsumer listener, Clock clock) {
-    long nowNs = clock.getMonotonicNs();
+  public void recordCall(long nowNs) {
     double elapsedShare = (double) Math.abs(nowNs - lastCallNs) / WINDOW_NS;
     double decay = 1 - Math.min(elapsedShare, 1.0 / WINDOW_CALL_COUNT);
     lastCallNs = nowNs;
     callCount = callCount * decay + 1;
     reportedCount *= decay;
-    return new CallListener(listener);
   }
 
-  private final class CallListener implements IntConsumer {
-    private final IntConsumer listener;
-    private boolean isReported;
-
-    CallListener(IntConsumer listener) {
-      this.listener = listener;
+  /** Counts a call at its first notice of a queue, which has come from {@code peer}. */
+  public void recordReportedCall(Object peer, long nowNs) {
+    reportedCount = Math.min(reportedCount + 1, callCount);
+    if (lastReportingPeer != null && !lastReportingPeer.equals(peer)) {
+      severalPeersEndNs = nowNs + PEER_WINDOW_NS;
     }
+    lastReportingPeer = peer;
+  }
 
-    @Override
-    public void accept(int sourceId) {
-      if (!isReported && !CongestionSource.isStall(sourceId)) {
-        isReported = true;
-        reportedCount = Math.min(reportedCount + 1, callCount);
-      }
-      boolean isMinority =
-          sourceId == CongestionSource.QUEUE && reportedCount <= MIN_REPORTED_SHARE * callCount;
-      listener.accept(isMinority ? CongestionSource.MINORITY_QUEUE : sourceId);
-    }
+  /**
+   * Returns the id with which to forward a notice.
+   *
+   * @param hasOtherInstance whether another instance could have answered the call
+   */
+  public int classifyNotice(int sourceId, BooleanSupplier hasOtherInstance, long nowNs) {
+    boolean isMinority =
+        sourceId == CongestionSource.QUEUE
+            && (reportedCount <= MIN_REPORTED_SHARE * callCount
+                || (nowNs >= severalPeersEndNs && hasOtherInstance.getAsBoolean()));
+    return isMinority ? CongestionSource.MINORITY_QUEUE : sourceId;
   }
 }

@@ -34,9 +34,6 @@ public final class EndpointQueue {
   /** Raises the minimum of new JVMs, from which a low limit would only take their batching. */
   private static final int WARM_UP_LIMIT_FACTOR = 64;
 
-  /** A request waits for its entry instance's event loop about this many times. */
-  private static final int LOCAL_WAIT_COUNT = 4;
-
   /** With so few requests running in the cluster, an endpoint's first latency is its usual one. */
   private static final int MAX_HARMLESS_CLUSTER_COUNT = 256;
 
@@ -87,14 +84,18 @@ public final class EndpointQueue {
    */
   public boolean checkFull() {
     boolean isFull = pendingCount.get() >= maxPendingCount;
-    if (isFull && !hasRefused) {
-      hasRefused = true;
+    if (isFull) {
+      controller.wideCongestion.recordArrival();
+      if (!hasRefused) {
+        hasRefused = true;
+      }
     }
     return isFull;
   }
 
   /** Counts a request for which {@link #admitRequest} will be called. Thread-safe. */
   public void announceRequest() {
+    controller.wideCongestion.recordArrival();
     pendingCount.incrementAndGet();
   }
 
@@ -109,6 +110,10 @@ public final class EndpointQueue {
       pendingCount.decrementAndGet();
       request.refuseWork();
     }
+  }
+
+  boolean isShedding() {
+    return policy.isShedding();
   }
 
   int getPendingCount() {
@@ -138,8 +143,8 @@ public final class EndpointQueue {
     return (runningCount + 1L) * controller.getInstanceCount() > MAX_HARMLESS_CLUSTER_COUNT;
   }
 
-  boolean isAfterWideFault() {
-    return controller.isAfterWideFault(clock.getMonotonicNs());
+  WideCongestionDetector getWideCongestion() {
+    return controller.wideCongestion;
   }
 
   void recordFault(long nowNs) {
@@ -153,12 +158,8 @@ public final class EndpointQueue {
 
   /** Returns whether a few slow hosts that keep up, or a late lease, may explain {@code ageNs}. */
   boolean toleratesSlowMinority(long ageNs, long nowNs) {
-    return !isAfterWideFault() && (double) ageNs <= getTargetNs(nowNs) + MAX_MINORITY_DELAY_NS;
-  }
-
-  /** Returns whether {@code localDelayNs} alone exceeds the target. Refusals can only remove it. */
-  boolean isSubstantialDelay(long localDelayNs) {
-    return (double) (LOCAL_WAIT_COUNT * localDelayNs) > getTargetNs(clock.getMonotonicNs());
+    return !controller.wideCongestion.isDetected(nowNs)
+        && (double) ageNs <= getTargetNs(nowNs) + MAX_MINORITY_DELAY_NS;
   }
 
   private double getTargetNs(long nowNs) {

@@ -13,6 +13,9 @@ public final class Permit {
   /** Keeps a few requests that are stuck on a failed link from holding every slot. */
   private static final long REPORTED_SLOT_TIMEOUT_NS = 2_000_000_000L;
 
+  /** An entry instance on a slow host has such a queue although it keeps up. */
+  private static final long MAX_LOCAL_DELAY_NS = 50_000_000;
+
   private final EndpointQueue queue;
   private final long startNs;
   private boolean hasSlot = true;
@@ -41,7 +44,11 @@ public final class Permit {
   public void recordCongestion(int sourceId) {
     isReported = true;
     isStalled |= CongestionSource.isStall(sourceId);
-    boolean isWide = CongestionSource.isWideQueue(sourceId) || queue.isAfterWideFault();
+    boolean isWide = CongestionSource.isWideQueue(sourceId);
+    if (isWide) {
+      queue.getWideCongestion().recordReport();
+    }
+    isWide |= queue.getWideCongestion().isDetected(queue.clock.getMonotonicNs());
     isQueued |= isWide || sourceId == CongestionSource.OVERLOAD;
     if (isWide && !hasMetWideCongestion) {
       hasMetWideCongestion = true;
@@ -51,8 +58,10 @@ public final class Permit {
 
   /** Records how long work waits in the entry instance itself. */
   public void recordLocalDelay(long delayNs) {
-    if (delayNs > 0 && queue.isSubstantialDelay(delayNs)) {
+    if (delayNs > MAX_LOCAL_DELAY_NS) {
       recordCongestion(CongestionSource.QUEUE);
+    } else if (delayNs > 0 && queue.getWideCongestion().isDetected(startNs)) {
+      recordCongestion(CongestionSource.MINORITY_QUEUE);
     }
   }
 

@@ -463,7 +463,7 @@ final class Connection implements LinkListener {
   private void handleCongestion(Frame.Congestion notice) {
     SentRequest request = requestsById.get(notice.requestId());
     if (request != null) {
-      request.exchange.reportCongestion(notice.sourceId());
+      request.exchange.reportCongestion(peer, notice.sourceId());
     }
   }
 
@@ -491,9 +491,9 @@ final class Connection implements LinkListener {
   /** A request that waits for one of many shards must not hold the slot of one that need not. */
   private void reportCongestion(Exchange exchange) {
     if (!protocolLink.isNarrowlyAffected()) {
-      exchange.reportCongestion(CongestionSource.STALL);
+      exchange.reportCongestion(peer, CongestionSource.STALL);
       // A late ping may also be in a queue.
-      exchange.reportCongestion(CongestionSource.QUEUE);
+      exchange.reportCongestion(peer, CongestionSource.QUEUE);
     }
   }
 

@@ -5,6 +5,8 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
+import dev.pulsecache.runtime.admission.CongestionShare;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ final class Exchange implements Route.DeferredCall {
   private CallKey key;
   private Consumer<Outcome> onDone;
   private IntConsumer congestionListener;
+
+  /** Null for a call that no handler awaits. */
+  private @Nullable CongestionShare congestionShare;
+
+  private boolean hasMetQueue;
 
   /** The connection of the newest attempt while it is outstanding. Older ones can only succeed. */
   private @Nullable Connection connection;
@@ -53,7 +60,8 @@ final class Exchange implements Route.DeferredCall {
         call.traceContext == null ? call.scope.policy.traceContext() : call.traceContext,
         deadlineNs,
         onDone);
-    congestionListener = call.callee.congestionShare.startCall(congestionListener, caller.clock);
+    congestionShare = call.callee.congestionShare;
+    congestionShare.recordCall(caller.clock.getMonotonicNs());
   }
 
   Exchange(
@@ -160,8 +168,18 @@ final class Exchange implements Route.DeferredCall {
     return route.hasAlternative(peer);
   }
 
-  void reportCongestion(int sourceId) {
-    congestionListener.accept(sourceId);
+  void reportCongestion(Peer peer, int sourceId) {
+    if (congestionShare == null || CongestionSource.isStall(sourceId)) {
+      congestionListener.accept(sourceId);
+      return;
+    }
+    long nowNs = caller.clock.getMonotonicNs();
+    if (!hasMetQueue) {
+      hasMetQueue = true;
+      congestionShare.recordReportedCall(peer, nowNs);
+    }
+    congestionListener.accept(
+        congestionShare.classifyNotice(sourceId, () -> route.hasAlternative(peer), nowNs));
   }
 
   void handleStall(Connection source) {

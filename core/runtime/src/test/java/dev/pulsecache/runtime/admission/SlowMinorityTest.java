@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +35,9 @@ class SlowMinorityTest {
   private final Random random = new Random(1);
   private IntFunction<Response> shards = _ -> TIMELY;
   private int callCount = 40;
+  private int calledShardCount = SHARD_COUNT;
+  private boolean hasOtherInstance;
+  private int requestsPerStep = 1;
   private long localDelayMs;
   private long shardFreeNs;
   private int refusalCount;
@@ -44,7 +46,7 @@ class SlowMinorityTest {
   void learnUsualLatency() {
     admission.setInstanceCount(45);
     shards = _ -> new Response(random.nextInt(1, 50), NO_NOTICE);
-    offerLoad(2000);
+    offerLoad(6000);
   }
 
   @ParameterizedTest
@@ -64,6 +66,19 @@ class SlowMinorityTest {
     assertThat(admission.getWaitingCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true, false", "2, true, true", "1, false, true"})
+  void takesOneInstanceOfSeveralForAMinorityEvenIfItGetsEveryCall(
+      int calledCount, boolean hasOther, boolean isRefusalExpected) {
+    calledShardCount = calledCount;
+    hasOtherInstance = hasOther;
+    shards = _ -> new Response(400, CongestionSource.QUEUE);
+
+    offerLoad(6000);
+
+    assertThat(refusalCount > 0).isEqualTo(isRefusalExpected);
+  }
+
   @Test
   void holdsRequestsBackForAFewSlowShardsAfterAWideFault() {
     admission.recordShardOutage(clock.nowNs);
@@ -72,6 +87,16 @@ class SlowMinorityTest {
     offerLoad(2000);
 
     assertThat(admission.getWaitingCount()).isGreaterThan(500);
+  }
+
+  @Test
+  void holdsRequestsBackForAFewSlowShardsInASurge() {
+    shards = shard -> shard < 6 ? new Response(400, CongestionSource.QUEUE) : TIMELY;
+    requestsPerStep = 2;
+
+    offerLoad(2000);
+
+    assertThat(admission.getWaitingCount() + refusalCount).isGreaterThan(1000);
   }
 
   @Test
@@ -95,7 +120,7 @@ class SlowMinorityTest {
 
   @ParameterizedTest
   @CsvSource({"15, false", "100, true"})
-  void refusesForItsOwnQueueOnlyIfThatMakesRequestsLate(long delayMs, boolean isRefusalExpected) {
+  void refusesForItsOwnQueueOnlyIfItIsLong(long delayMs, boolean isRefusalExpected) {
     localDelayMs = delayMs;
     shards = _ -> new Response(400, NO_NOTICE);
 
@@ -124,7 +149,7 @@ class SlowMinorityTest {
     return new Response(waitMs + 5, waitMs > 10 ? sourceId : NO_NOTICE);
   }
 
-  /** Offers a request every 2 ms. */
+  /** Offers requests every 2 ms. */
   private void offerLoad(int durationMs) {
     EndpointQueue queue = admission.getQueue("front.get", Criticality.NORMAL);
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 2) {
@@ -135,8 +160,10 @@ class SlowMinorityTest {
       if (clock.nowNs % Manager.TICK_INTERVAL_NS == 0) {
         admission.tick(clock.nowNs);
       }
-      queue.announceRequest();
-      queue.admitRequest(new Request(), clock.nowNs, 5000 * MILLISECOND_NS);
+      for (int index = 0; index < requestsPerStep; index++) {
+        queue.announceRequest();
+        queue.admitRequest(new Request(), clock.nowNs, 5000 * MILLISECOND_NS);
+      }
     }
   }
 
@@ -146,10 +173,11 @@ class SlowMinorityTest {
       permit.recordLocalDelay(localDelayMs * MILLISECOND_NS);
       long latencyMs = 0;
       for (int index = 0; index < callCount; index++) {
-        IntConsumer listener = share.startCall(permit::recordCongestion, clock);
-        Response response = shards.apply(random.nextInt(SHARD_COUNT));
+        share.recordCall(clock.nowNs);
+        int shard = random.nextInt(calledShardCount);
+        Response response = shards.apply(shard);
         if (response.sourceId != NO_NOTICE) {
-          scheduleTask(2, () -> listener.accept(response.sourceId));
+          scheduleTask(2, () -> forwardNotice(permit, shard, response.sourceId));
         }
         latencyMs = Math.max(latencyMs, response.latencyMs);
       }
@@ -159,6 +187,13 @@ class SlowMinorityTest {
     @Override
     public void refuseWork() {
       refusalCount++;
+    }
+
+    private void forwardNotice(Permit permit, int shard, int sourceId) {
+      if (!CongestionSource.isStall(sourceId)) {
+        share.recordReportedCall(shard, clock.nowNs);
+      }
+      permit.recordCongestion(share.classifyNotice(sourceId, () -> hasOtherInstance, clock.nowNs));
     }
 
     private void scheduleTask(long delayMs, Runnable task) {
