@@ -38,12 +38,13 @@ The overlay ramps to 36,000 requests/s, pauses a zone at second 224, and scores 
 | Are dropped | **52%** | 10.4 |
 | Count from 400 ms | 41% | 4.5 |
 | The same, with the paced backlog | 33% | 7.0 |
-| **Count from 600 ms, and in full for 10 s after a wide fault** | 17% | 3.1 |
+| Count from 600 ms, and in full for 10 s after a wide fault | 17% | 3.1 |
 | The same, with the paced backlog | 28% | 4.7 |
+| The final rule, which adds [surges](#real-overload) | 23% | 4.6 |
 
 **Wrong guess:** I expected a zone's loss to be a majority at some caller. It takes a third of the shards, and most calls hit, so it is a minority everywhere. One second after the pause, 1,700 requests waited at the gateways instead of 33,000, and the others were inside, making leases late.
 
-**The outcome is chaotic,** because the failover's length decides it. At host speed 0.55, seeds 3 and 4 failed 8 and 9% before. Two builds with the rule in bold failed 27 and 0.5% with seed 3, and one 22% with seed 4.
+**The outcome is chaotic,** because the failover's length decides it. At host speed 0.55, seeds 3 and 4 failed 8 and 9% before. Two builds with the rule for wide faults failed 27 and 0.5% with seed 3, and one 22% with seed 4.
 These runs show that the first attempt's regression is gone, but no gain.
 
 ## Real overload
@@ -78,7 +79,7 @@ Each is one run, with other changes, and none has the final rule.
 | Notices dropped | 0.09 and 0.14% | |
 | Notices count after a wide fault | | 18%. One zone refused 1.6%. In the others, hosts with a shop's whole chain were saturated by cold misses: inner services refused 6,000 requests/s and gateways 62,000, at a median of 1.25 idle cores. |
 
-In the simulation, a host at a sixth of the speed that does not keep up cost 0.8% before, and 2.1% with the rule for wide faults alone.
+In the simulation, a host at a sixth of the speed that does not keep up cost 0.8% before, 2.1% with the rule for wide faults alone, and 0.3% with the final rule. Read p99 was 1.0, 3.7 and 0.6 s, with one seed.
 
 ## What remains
 
