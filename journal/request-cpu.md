@@ -19,7 +19,7 @@ A service that gets almost no requests still used 15% of the mean process's time
 
 The holiday storefront was merged by depth into seven services with one instance each, and three replicas, at 600 requests/s. Two such clusters ran at the same time on the same five or six cores, with the same seed and without core sharing.
 CPU time is per thread, from `/proc`. Other work saturated the machine, so only the two halves of one pair can be compared. Pairs whose options had no effect agreed within 1%. A *fault* pauses the leader for 8 s and one service for 3 s.
-Every reply was checked, with no violation. **Each row is one pair unless it says otherwise.**
+Every reply was checked, with no violation; the run in which JVMs crashed is under "No gain". **Each row is one pair unless it says otherwise.**
 
 ## The cost of the latest fixes
 
@@ -67,6 +67,11 @@ The interpreter profiles branches too, whenever C1 is late and after each deopti
 With the default limits, the loops used up to 12% more in the 12 s after the fault. With a limit of 1 they did not. A limit of 0 turns each capturing lambda's allocation into a call into the JVM, which was 4% of the profile.
 Even it leaves much of the work: about 1,200 methods reach C2 for the first time in the 30 s after a fault. The chosen row failed fewer requests than the first in both pairs (4 and 9% against 15 and 14%), but the
 machine was overloaded, and other pairs' latencies at the fault differed as much without a cause. **Hosts with a core per process, which keep the default inlining, were not measured.** A pair of `hotel-reservation` was too overloaded to show anything.
+
+## All changes together
+
+Against `e8ea117e`, in the last 40 of 200 s, a request took 1,805 µs instead of 2,053 (-12%). In a second pair, which the machine's load kept from warming up, it took 2,093 instead of 2,635. The whole runs used 6% less CPU time in both.
+No third pair was run, and no goodput.
 
 ## No gain
 
