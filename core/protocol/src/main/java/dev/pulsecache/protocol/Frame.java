@@ -85,6 +85,7 @@ public sealed interface Frame {
    * @param expiry when the result expires regardless of writes, on the holder's clock
    * @param guardIds the grants of earlier {@link Guard} frames without which it is not servable
    * @param runCount see {@code CachedResponse#getRunCount}
+   * @param isSuspended whether the grant is suspended from its start (R26); needs cluster version 3
    */
   record SavedResponse(
       long requestId,
@@ -95,8 +96,32 @@ public sealed interface Frame {
       @Nullable Expiry expiry,
       long[] guardIds,
       int runCount,
-      long serviceTimeNs)
+      long serviceTimeNs,
+      boolean isSuspended)
       implements Response {
+    public SavedResponse(
+        long requestId,
+        Status status,
+        byte[] body,
+        long grantId,
+        int height,
+        @Nullable Expiry expiry,
+        long[] guardIds,
+        int runCount,
+        long serviceTimeNs) {
+      this(
+          requestId,
+          status,
+          body,
+          grantId,
+          height,
+          expiry,
+          guardIds,
+          runCount,
+          serviceTimeNs,
+          false);
+    }
+
     public SavedResponse(
         long requestId,
         Status status,
@@ -121,12 +146,25 @@ public sealed interface Frame {
     @Override
     public Response withServiceTime(long newServiceTimeNs) {
       return new SavedResponse(
-          requestId, status, body, grantId, height, expiry, guardIds, runCount, newServiceTimeNs);
+          requestId,
+          status,
+          body,
+          grantId,
+          height,
+          expiry,
+          guardIds,
+          runCount,
+          newServiceTimeNs,
+          isSuspended);
     }
   }
 
   /** Grantor to holder: a grant without content, on which later saved responses rely (R15). */
-  record Guard(long grantId, int height) implements Frame {}
+  record Guard(long grantId, int height, boolean isSuspended) implements Frame {
+    public Guard(long grantId, int height) {
+      this(grantId, height, false);
+    }
+  }
 
   /** Grantor to holder: stop serving these grants (R2). Each has one of {@code revocations}. */
   record Invalidate(long[] grantIds, List<Revocation> revocations) implements Frame {
@@ -135,7 +173,7 @@ public sealed interface Frame {
     }
   }
 
-  /** Grantor to holder: stop serving these grants, but keep them and their dependents (R20). */
+  /** Grantor to holder: only secondary deadlines extend these grants from now on (R20, R26). */
   record Suspend(long[] grantIds) implements Frame {}
 
   /** Grantor to holder: leases extend these suspended grants again (R20). */
@@ -181,8 +219,18 @@ public sealed interface Frame {
       int heightMask,
       long[] deadlinesNs,
       long[] rounds,
-      @Nullable StorePosition position)
-      implements Frame {}
+      @Nullable StorePosition position,
+      long @Nullable [] secondaryDeadlinesNs)
+      implements Frame {
+    public Lease(
+        long leaseDurationNs,
+        int heightMask,
+        long[] deadlinesNs,
+        long[] rounds,
+        @Nullable StorePosition position) {
+      this(leaseDurationNs, heightMask, deadlinesNs, rounds, position, null);
+    }
+  }
 
   /**
    * Grantor to holder: a shard beneath the grantor is changing its leader, so suspended results

@@ -83,8 +83,7 @@ final class FrameDecoder {
               readEnum(input, "status", STATUSES),
               readPayload(input),
               RevocationCodec.readRevocations(input, 1).getFirst());
-      case FrameHeader.GUARD ->
-          new Frame.Guard(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
+      case FrameHeader.GUARD -> readGuard(input);
       case FrameHeader.KEEP -> new Frame.Keep(input.readLong());
       case FrameHeader.PING -> new Frame.Ping();
       case FrameHeader.PONG -> new Frame.Pong();
@@ -163,18 +162,29 @@ final class FrameDecoder {
           readServiceTime(input));
     }
     long grantId = GrantIdCodec.readGrantId(input, 0);
-    int height = readBoundedVarint(input, "height", MAX_HEIGHT);
+    int height = readGrantHeight(input);
     Expiry expiry = input.readBoolean() ? new Expiry(input.readLong(), input.readLong()) : null;
     return new Frame.SavedResponse(
         requestId,
         status,
         body,
         grantId,
-        height,
+        height & MAX_HEIGHT,
         expiry,
         GrantIdCodec.readGrantIds(input),
         readBoundedVarint(input, "run count", Integer.MAX_VALUE),
-        readServiceTime(input));
+        readServiceTime(input),
+        height > MAX_HEIGHT);
+  }
+
+  private static Frame readGuard(ByteBuf input) {
+    long grantId = input.readLong();
+    int height = readGrantHeight(input);
+    return new Frame.Guard(grantId, height & MAX_HEIGHT, height > MAX_HEIGHT);
+  }
+
+  private static int readGrantHeight(ByteBuf input) {
+    return readBoundedVarint(input, "height", MAX_HEIGHT | FrameHeader.SUSPENDED_BIT);
   }
 
   private static long readServiceTime(ByteBuf input) {
@@ -197,12 +207,20 @@ final class FrameDecoder {
     long leaseDurationNs = readVarint(input);
     int heightMask = input.readInt();
     int heightCount = Integer.bitCount(heightMask);
+    long[] deadlinesNs = readDeltas(input, heightCount);
     return new Frame.Lease(
         leaseDurationNs,
         heightMask,
+        deadlinesNs,
         readDeltas(input, heightCount),
-        readDeltas(input, heightCount),
-        input.readBoolean() ? readPosition(input) : null);
+        input.readBoolean() ? readPosition(input) : null,
+        input.isReadable() ? readSecondaryDeadlines(input, deadlinesNs) : null);
+  }
+
+  private static long[] readSecondaryDeadlines(ByteBuf input, long[] deadlinesNs) {
+    var timesNs = new long[deadlinesNs.length];
+    Arrays.setAll(timesNs, index -> deadlinesNs[index] - decodeZigZag(readVarint(input)));
+    return timesNs;
   }
 
   private static StorePosition readPosition(ByteBuf input) {

@@ -60,11 +60,11 @@ final class FrameEncoder {
               .writeInt(FrameHeader.encode(FrameHeader.CLOCK_SAMPLE, Long.BYTES))
               .writeLong(timestampNs);
       case Frame.Lease lease -> writeLease(output, lease);
-      case Frame.Guard(long grantId, int height) ->
+      case Frame.Guard(long grantId, int height, boolean isSuspended) ->
           output
               .writeInt(FrameHeader.encode(FrameHeader.GUARD, Long.BYTES + 1))
               .writeLong(grantId)
-              .writeByte(height);
+              .writeByte(encodeHeight(height, isSuspended));
       case Frame.Probe probe -> writeProbe(output, probe);
       case Frame.Keep(long grantId) ->
           output.writeInt(FrameHeader.encode(FrameHeader.KEEP, Long.BYTES)).writeLong(grantId);
@@ -164,7 +164,7 @@ final class FrameEncoder {
     int headerIndex = startFrame(output);
     writeResponseFields(output, response);
     GrantIdCodec.writeGrantId(output, response.grantId(), 0);
-    writeVarint(output, response.height());
+    writeVarint(output, encodeHeight(response.height(), response.isSuspended()));
     Expiry expiry = response.expiry();
     output.writeBoolean(expiry != null);
     if (expiry != null) {
@@ -174,6 +174,10 @@ final class FrameEncoder {
     writeVarint(output, response.runCount());
     writeServiceTime(output, response);
     finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
+  }
+
+  private static int encodeHeight(int height, boolean isSuspended) {
+    return isSuspended ? height | FrameHeader.SUSPENDED_BIT : height;
   }
 
   private static void writeServiceTime(ByteBuf output, Frame.Response response) {
@@ -222,6 +226,12 @@ final class FrameEncoder {
     output.writeBoolean(position != null);
     if (position != null) {
       writePosition(output, position);
+    }
+    long[] secondaryDeadlinesNs = lease.secondaryDeadlinesNs();
+    for (int index = 0;
+        secondaryDeadlinesNs != null && index < secondaryDeadlinesNs.length;
+        index++) {
+      writeVarint(output, encodeZigZag(lease.deadlinesNs()[index] - secondaryDeadlinesNs[index]));
     }
     finishFrame(output, headerIndex, FrameHeader.LEASE);
   }

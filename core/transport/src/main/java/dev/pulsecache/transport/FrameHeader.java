@@ -43,6 +43,9 @@ final class FrameHeader {
   /** In a request, the criticality rank is above this many bits of the kind. */
   static final int REQUEST_KIND_BITS = 4;
 
+  /** Added to the height of a grant that is suspended from its start. */
+  static final int SUSPENDED_BIT = 32;
+
   private FrameHeader() {}
 
   static int encode(int type, int length) {

@@ -52,6 +52,10 @@ class FrameCodecTest {
           new Frame.UnsavedResponse(6, Status.OK, new byte[0], UnsavedReason.DISABLED, 0),
           new Frame.SavedResponse(7, Status.OK, new byte[0], 1, 0, null, new long[0], 1, 1L << 33),
           new Frame.Guard(3, 2),
+          new Frame.Guard(3, 16, true),
+          new Frame.SavedResponse(8, Status.OK, new byte[0], 1, 16, null, new long[0], 1, 5, true),
+          new Frame.Lease(
+              1, 7, new long[] {9, 8, 7}, new long[3], null, new long[] {9, 2, Long.MIN_VALUE}),
           new Frame.Invalidate(EXTREME_VALUES),
           new Frame.Invalidate(new long[] {1, 2, 3}, List.of(WRITE, WRITE, Revocation.UNKNOWN)),
           new Frame.Probe(5, Status.OK, new byte[0], WRITE),
@@ -156,7 +160,7 @@ class FrameCodecTest {
     "02000005 01 00 ffff7f, payload length is 2097151",
     "02000002 01 7f, status is 127",
     "01000004 01 00 01 05, endpoint number is 5",
-    "03000006 01 00 00 00 20 00, height is 32"
+    "03000006 01 00 00 00 40 00, height is 64"
   })
   void rejectsMalformedFrame(String hexBytes, String expectedMessage) {
     byte[] input = HexFormat.of().parseHex(hexBytes.replace(" ", ""));

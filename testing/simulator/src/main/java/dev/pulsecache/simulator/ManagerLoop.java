@@ -162,8 +162,9 @@ final class ManagerLoop {
    */
   void acceptLink(SimulatedSocket socket, BiConsumer<GrantorLink, Frame> onRequest) {
     if (cluster.random.nextBoolean(cluster.profile.version1Share())) {
-      cluster.coverage.increment(Path.VERSION_1_LINK);
-      socket.setWireVersion(ClusterVersion.V1.getWireVersion());
+      boolean isVersion1 = cluster.random.nextBoolean();
+      cluster.coverage.increment(isVersion1 ? Path.VERSION_1_LINK : Path.VERSION_2_LINK);
+      socket.setWireVersion((isVersion1 ? ClusterVersion.V1 : ClusterVersion.V2).getWireVersion());
     }
     GrantorLink link = manager.openGrantorLink(socket, socket.getPeerName());
     socket.setListeners(

@@ -18,7 +18,7 @@ import java.util.List;
  * @param hasExternalRows whether keys have no content, and handlers read the rows from a database
  * @param probeShare the share of writes that use early cutoff
  * @param guardThreshold the number of dependents from which an entry gets a guard (R15)
- * @param version1Share the share of links whose holder supports only cluster version 1
+ * @param version1Share the share of links whose holder supports only cluster version 1 or 2
  * @param randomRoutingShare the share of calls that ignore routing affinity
  */
 record Profile(
@@ -112,9 +112,12 @@ record Profile(
     return sliceStepLimit == 2 || sliceStepLimit == 4096;
   }
 
-  /** Returns whether tasks scan the results as if these had many edges (R25). */
+  /**
+   * Returns whether tasks scan the results as if these had many edges (R25). With one step per
+   * slice, a needless scan for every invalidation could exceed the time limit of a write.
+   */
   boolean prefersScans() {
-    return maxQuorumDelayNs % 2 == 0;
+    return sliceStepLimit > 1 && maxQuorumDelayNs % 2 == 0;
   }
 
   LeaseSettings generateLeaseSettings(Scenario scenario, SeededRandom random) {

@@ -142,6 +142,9 @@ final class SimulatedCaller {
       link.receive(frame);
       return;
     }
+    cluster.coverage.incrementIf(
+        response instanceof Frame.SavedResponse saved && saved.isSuspended(),
+        Path.SAVED_WHILE_SUSPENDED);
     PendingRequest request = requests.remove(response.requestId());
     if (request == null) {
       cluster.coverage.incrementIf(

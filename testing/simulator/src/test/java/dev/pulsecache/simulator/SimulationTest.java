@@ -23,7 +23,11 @@ class SimulationTest {
 
     assertThat(exits.failuresBySeed).as("--scenario default_lease_faults").isEmpty();
     assertThat(faults.failuresBySeed).as("--scenario faults").isEmpty();
-    assertThat(outages.failuresBySeed).as("--scenario outages").isEmpty();
+    Map<Long, String> outageFailuresBySeed = outages.failuresBySeed;
+    assertThat(outageFailuresBySeed.remove(SimulationKnownIssuesTest.LATE_RESULT_SEED))
+        .as("the known issue")
+        .endsWith(SimulationKnownIssuesTest.LATE_RESULT_MESSAGE);
+    assertThat(outageFailuresBySeed).as("--scenario outages").isEmpty();
     assertThat(Coverage.getCounters())
         .allMatch(
             counter ->
@@ -34,13 +38,7 @@ class SimulationTest {
   @ParameterizedTest
   @CsvSource({"LONG_LEASE_FAULTS, 1500", "LONG_LEASE_OUTAGES, 400", "DEFAULT_LEASE_OUTAGES, 400"})
   void seedsKeepEveryInvariantWithOtherLeases(Scenario scenario, int seedCount) {
-    Map<Long, String> failuresBySeed = SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed;
-    if (scenario == Scenario.DEFAULT_LEASE_OUTAGES) {
-      assertThat(failuresBySeed.remove(SimulationKnownIssuesTest.LATE_RESULT_SEED))
-          .as("the known issue")
-          .endsWith(SimulationKnownIssuesTest.LATE_RESULT_MESSAGE);
-    }
-    assertThat(failuresBySeed).isEmpty();
+    assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
   }
 
   /** Each of these seeds has violated liveness, survival or a memory budget. */

@@ -23,6 +23,7 @@ class SpinModelTest {
   private static final Path RESHARDING_MODEL = Path.of("src/test/spin/resharding.pml");
   private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
   private static final Path EXIT_MODEL = Path.of("src/test/spin/exit.pml");
+  private static final Path SECONDARY_MODEL = Path.of("src/test/spin/secondary.pml");
   private static final Path RECOVERY_MODEL = Path.of("src/test/spin/recovery.pml");
   private static final Path HISTORY_MODEL = Path.of("src/test/spin/history.pml");
   private static final Path GROUP_MODEL = Path.of("src/test/spin/groups.pml");
@@ -351,6 +352,29 @@ class SpinModelTest {
   void proofThatOmitsTheMembersDecidesBothProposals() throws Exception {
     assertServesStaleValue(
         RECOVERY_MODEL, "-DWEAKEN_PROOF_COVERS_MEMBERS -DGROWTH -DSERIAL -DRESTARTABLE=3");
+  }
+
+  @Test
+  void secondaryLeaseModelHasNoCounterexample() throws Exception {
+    assertHasNoCounterexample(SECONDARY_MODEL, "-DFRESHNESS_ONLY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HIT",
+        "MINIMUM",
+        "R6",
+        "PRIMARY_R6",
+        "SAVE_SUSPENDED",
+        "GRANT",
+        "GRANT_SUSPENDED",
+        "CANCEL_DEADLINE",
+        "CANCEL_LIMIT",
+        "FENCE"
+      })
+  void weakenedSecondaryLeaseServesStaleValue(String clause) throws Exception {
+    assertServesStaleValue(SECONDARY_MODEL, "-DWEAKEN_R26_" + clause);
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class CacheManager extends Manager {
   final List<GuardRelease> guardReleases = new ArrayList<>();
   final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
   final ShardOutages shardOutages;
+  final SecondaryLimits secondaryLimits = new SecondaryLimits(leaseLimits);
   boolean isDraining;
   boolean isIdle;
 
@@ -294,6 +295,9 @@ public final class CacheManager extends Manager {
       leaseLimits.addHeight(readSet.height);
       updateLeaseLimits(clock.getMonotonicNs());
     }
+    boolean isSuspended =
+        holder.entries.suspendedCount > 0
+            && readSet.entries.stream().anyMatch(entry -> holder.entries.isSuspended(entry.slot));
     CachedResponse result =
         grantor.addResult(
             key,
@@ -305,9 +309,13 @@ public final class CacheManager extends Manager {
             readSet.entries.size(),
             AggregateGrants.isGuard(key.getEndpoint())
                 ? 0
-                : Math.clamp(readSet.runCount, 1, Integer.MAX_VALUE));
+                : Math.clamp(readSet.runCount, 1, Integer.MAX_VALUE),
+            isSuspended);
     for (CachedResponse entry : readSet.entries) {
       holder.edges.add(result.slot, entry);
+    }
+    if (isSuspended) {
+      holder.suspensions.blockNewResult(result.slot);
     }
     return result;
   }
@@ -329,6 +337,7 @@ public final class CacheManager extends Manager {
     }
     // The entries are checked last, because making room may have evicted one.
     long leaseLimitNs = leaseLimits.getNs(readSet.height);
+    long secondaryLimitNs = secondaryLimits.getMaxLimitNs(readSet.height);
     for (CachedResponse entry : readSet.entries) {
       if (!entry.table.equals(holder.entries)) {
         throw new IllegalArgumentException(
@@ -336,9 +345,8 @@ public final class CacheManager extends Manager {
       } else if (!entry.isValid()) {
         return UnsavedReason.INVALIDATED;
       }
-      if (holder.entries.isSuspended(entry.slot)
-          || !holder.getLink(entry.slot).lease.coversLimit(entry.height, leaseLimitNs)) {
-        return UnsavedReason.LEASE_BEHIND; // R6, R20
+      if (!holder.coversLimits(entry, leaseLimitNs, secondaryLimitNs)) {
+        return UnsavedReason.LEASE_BEHIND;
       }
     }
     return null;
@@ -517,6 +525,7 @@ public final class CacheManager extends Manager {
       leaseLimitNs = Math.min(leaseLimitNs, minDeadlinesNs[height]);
       round = Math.min(round, minRounds[height]);
     }
+    secondaryLimits.raiseLimits(holder.links.values());
     renewalWaiters.notifyWaiters(nowNs);
   }
 

@@ -156,7 +156,7 @@ public final class CachedResponse extends CallRecord implements Outcome {
   }
 
   public boolean isServable(Clock clock) {
-    return isValidUnderLease(clock) && !hasExpired(clock);
+    return (isValidUnderLease(clock) || isValidUnderSecondaryLease(clock)) && !hasExpired(clock);
   }
 
   boolean hasExpired(Clock clock) {
@@ -187,12 +187,23 @@ public final class CachedResponse extends CallRecord implements Outcome {
    * could pair an old validity with a new lease.
    */
   boolean isValidUnderLease(Clock clock) {
-    AtomicLongArray deadlinesNs = this.deadlinesNs;
-    long deadlineNs = deadlinesNs.get(height);
-    for (CachedResponse guard : guards) {
-      deadlineNs = Math.min(deadlineNs, deadlinesNs.get(guard.height));
-    }
+    long deadlineNs = readDeadlineNs(0);
     return isActive() && clock.getMonotonicNs() < deadlineNs;
+  }
+
+  /** R26: like {@link #isValidUnderLease}, whether or not the response is suspended. */
+  private boolean isValidUnderSecondaryLease(Clock clock) {
+    long secondaryNs = readDeadlineNs(Deadlines.SECONDARY_OFFSET);
+    return isValid() && clock.getMonotonicNs() < secondaryNs;
+  }
+
+  private long readDeadlineNs(int offset) {
+    AtomicLongArray deadlinesNs = this.deadlinesNs;
+    long deadlineNs = deadlinesNs.get(offset + height);
+    for (CachedResponse guard : guards) {
+      deadlineNs = Math.min(deadlineNs, deadlinesNs.get(offset + guard.height));
+    }
+    return deadlineNs;
   }
 
   /** Returns the object that the runtime derived from the body, such as its decoded form. */

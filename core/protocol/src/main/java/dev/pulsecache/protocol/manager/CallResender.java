@@ -172,8 +172,8 @@ final class CallResender {
     }
     consecutiveUnavailableCount =
         outcome.status() == Status.UNAVAILABLE ? consecutiveUnavailableCount + 1 : 0;
-    wasLastCallSaved = outcome instanceof CachedResponse;
-    if (outcome instanceof CachedResponse response) {
+    wasLastCallSaved = outcome instanceof CachedResponse response && !isSuspendedCall(response);
+    if (wasLastCallSaved && outcome instanceof CachedResponse response) {
       window.recordAnswer(sentNs, nowNs, /* isBehindSchedule= */ nowNs > nextDueNs);
       var candidate = new Candidate(grantId, attemptCount, response);
       if (!tryFinish(candidate)) {
@@ -183,7 +183,8 @@ final class CallResender {
     }
     window.release();
     int entry = findReplaceableEntry(grantId);
-    UnsavedReason reason = ((Outcome.Unsaved) outcome).reason();
+    UnsavedReason reason =
+        outcome instanceof Outcome.Unsaved unsaved ? unsaved.reason() : UnsavedReason.LEASE_BEHIND;
     // A removed grantor's response must not wait for a successor that may never save its own.
     boolean isDistrustedAnswer = reason == UnsavedReason.ERROR && outcome.status().isCacheable();
     if ((TRANSIENT_REASONS.contains(reason)
@@ -195,6 +196,11 @@ final class CallResender {
     } else if (entry != NONE) {
       holder.replacer.releaseEntry(entry);
     }
+  }
+
+  /** Such a response replaces nothing, so it must not open the window (R26). */
+  private static boolean isSuspendedCall(CachedResponse response) {
+    return !response.isFromStore() && response.isValid() && !response.isActive();
   }
 
   /** Replaces or releases the old entry. Returns false if the response's lease is still behind. */

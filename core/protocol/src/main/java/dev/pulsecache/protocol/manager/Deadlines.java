@@ -5,17 +5,19 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * A deadline and a round number per height: the lease limits of a manager, or the lease of a link
- * (R5). Deadlines start expired and never decrease.
+ * (R5). Deadlines start expired and never decrease. Each height also has a secondary deadline, for
+ * suspended records (R26), which only an exit cancels.
  */
 final class Deadlines {
   static final int MAX_HEIGHT = Frame.MAX_HEIGHT;
   static final int HEIGHT_COUNT = MAX_HEIGHT + 1;
   static final long EXPIRED = Long.MIN_VALUE;
 
-  private static final int USED_INDEX = HEIGHT_COUNT;
+  static final int SECONDARY_OFFSET = HEIGHT_COUNT;
+  private static final int USED_INDEX = 2 * HEIGHT_COUNT;
 
   /** Read by hits on any thread. A last element is nonzero after a use (R19). */
-  final AtomicLongArray timesNs = new AtomicLongArray(HEIGHT_COUNT + 1);
+  final AtomicLongArray timesNs = new AtomicLongArray(USED_INDEX + 1);
 
   final long[] rounds = new long[HEIGHT_COUNT];
 
@@ -23,13 +25,27 @@ final class Deadlines {
   int heightMask;
 
   Deadlines() {
-    for (int height = 0; height < HEIGHT_COUNT; height++) {
-      timesNs.setPlain(height, EXPIRED);
+    for (int index = 0; index < USED_INDEX; index++) {
+      timesNs.setPlain(index, EXPIRED);
     }
   }
 
   long getNs(int height) {
     return timesNs.getPlain(height);
+  }
+
+  long getSecondaryNs(int height) {
+    return timesNs.getPlain(SECONDARY_OFFSET + height);
+  }
+
+  void raiseSecondary(int height, long timeNs) {
+    if (timeNs > getSecondaryNs(height)) {
+      timesNs.set(SECONDARY_OFFSET + height, timeNs);
+    }
+  }
+
+  void cancelSecondary(int height) {
+    timesNs.set(SECONDARY_OFFSET + height, EXPIRED);
   }
 
   /** Returns the latest deadline of any height above {@code height}. */

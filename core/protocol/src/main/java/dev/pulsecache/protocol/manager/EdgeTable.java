@@ -90,7 +90,9 @@ final class EdgeTable extends ShrinkingRecordTable {
   }
 
   void moveToFront(int edge) {
-    move(edge, getEntry(edge));
+    int entry = getEntry(edge);
+    edgesByEntry.remove(entry, edge);
+    edgesByEntry.addFirst(entry, edge);
   }
 
   /** Like {@link #move} for every edge of {@code source}, in the time of the shorter list. */
@@ -124,7 +126,11 @@ final class EdgeTable extends ShrinkingRecordTable {
 
   private void attach(int edge, int entry) {
     set(edge, LIST, getPermutedSlot(entry, Holder.LIST));
-    edgesByEntry.addFirst(entry, edge);
+    if (entries.isSuspended(entry)) {
+      edgesByEntry.addLast(entry, edge); // Its blocking edges stay first.
+    } else {
+      edgesByEntry.addFirst(entry, edge);
+    }
     entries.add(entry, Holder.EDGE_COUNT, 1);
   }
 

@@ -18,12 +18,14 @@ final class EntryReplacer {
    * Does nothing if either is unusable. Returns false if it must be called again later.
    */
   boolean tryReplace(CachedResponse old, CachedResponse response) {
-    if (!isReplaceable(old) || !response.isActive()) {
+    if (!isReplaceable(old) || !(response.isActive() || canReplaceWhileSuspended(old, response))) {
       return true;
     }
     if (isEquivalent(old, response)) {
       // A lapsed entry is suspended first, so that audits learn that its value may have differed.
-      if (hasLapsed(old) || manager.isClearing() || !coversDependents(response)) {
+      if (hasLapsed(old)
+          || manager.isClearing()
+          || (response.isActive() && !coversDependents(response))) {
         return false;
       }
       moveDependents(old.slot, response);
@@ -56,6 +58,12 @@ final class EntryReplacer {
         && manager.budget.hasDependencyCapacity(addedEdgeCount * EdgeTable.RECORD_BYTES);
   }
 
+  /** R26: a scan may move to a late leader. */
+  private boolean canReplaceWhileSuspended(CachedResponse old, CachedResponse response) {
+    return response.isValid()
+        && holder.getLink(response.slot).canSucceedWhileSuspended(holder.getLink(old.slot));
+  }
+
   private boolean coversDependents(CachedResponse response) {
     HolderLease lease = holder.getLink(response.slot).lease;
     return lease.coversAllLimits(response.height)
@@ -73,6 +81,9 @@ final class EntryReplacer {
         holder.visitLiveDependents(entry, holder.suspensions::suspendDependent);
       }
       holder.suspensions.unblockDependents(entry);
+    }
+    if (!response.isActive()) {
+      holder.suspensions.unblockDependents(response.slot);
     }
     if (response.guards.length == 0) {
       holder.edges.moveAll(entry, response.slot);

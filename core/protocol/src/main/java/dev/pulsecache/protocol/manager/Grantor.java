@@ -117,8 +117,12 @@ final class Grantor implements ResponseTable.Owner {
       @Nullable Expiry expiry,
       CachedResponse[] guards,
       int edgeCount,
-      int runCount) {
+      int runCount,
+      boolean isSuspended) {
     int slot = allocateResult(key, height, edgeCount);
+    if (isSuspended) {
+      var _ = setSuspended(slot, true);
+    }
     results.set(slot, FAN_OUT, runCount == 0 ? 0 : 1); // A guard is no handler's result.
     countAtGuards(guards, 1);
     var result =
@@ -134,7 +138,9 @@ final class Grantor implements ResponseTable.Owner {
             runCount,
             manager.leaseLimits.timesNs);
     CachedResponse previous = runCount == 0 ? null : results.find(key);
-    boolean isDuplicate = previous != null && previous.isRenewable(manager.clock);
+    boolean isDuplicate =
+        previous != null
+            && (previous.isRenewable(manager.clock) || previous.isServable(manager.clock));
     results.publish(result);
     if (runCount > 0) {
       result.setFillCause(

@@ -11,6 +11,7 @@ import dev.pulsecache.protocol.table.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The grantor's end of a link: it sends invalidations, suspensions and leases (R2, R5, R20). */
@@ -44,6 +45,7 @@ public final class GrantorLink extends ProtocolLink {
 
   private boolean isRetired;
   private boolean isLeased;
+  private boolean hasHadSuspendedGrant;
 
   /** Whether the holder has stopped answering, so that it gets neither leases nor grants (R9). */
   private boolean isSilent;
@@ -88,7 +90,7 @@ public final class GrantorLink extends ProtocolLink {
       reason = ((Outcome.Unsaved) outcome).reason();
     } else if (request.kind() != RequestKind.READ || !isLeased()) {
       reason = UnsavedReason.NOT_REQUESTED;
-    } else if (!result.isActive() || monitor.isOutlier()) {
+    } else if (!(result.isActive() || canGrantSuspended(result)) || monitor.isOutlier()) {
       reason = result.isValid() ? UnsavedReason.LEASE_BEHIND : UnsavedReason.INVALIDATED;
     } else if (!manager.budget.hasDependencyCapacity(
         (1L + result.guards.length) * GrantTable.RECORD_BYTES)) {
@@ -101,6 +103,28 @@ public final class GrantorLink extends ProtocolLink {
       reason = reason.applyExpiry(result.expiry, manager.clock);
     }
     send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
+  }
+
+  /** R26: the holder must have no secondary deadline that an exit has cancelled here (R24). */
+  private boolean canGrantSuspended(CachedResponse result) {
+    return result.isValid()
+        && supportsVersion(ClusterVersion.V3)
+        && IntStream.rangeClosed(0, result.height)
+            .allMatch(
+                height ->
+                    sentLimits.getSecondaryNs(height)
+                        <= manager.leaseLimits.getSecondaryNs(height));
+  }
+
+  private boolean recordSuspension(CachedResponse result) {
+    boolean isSuspended = manager.grantor.results.isSuspended(result.slot);
+    hasHadSuspendedGrant |= isSuspended;
+    return isSuspended;
+  }
+
+  /** R24: returns whether the holder may serve a suspended grant of {@code height}. */
+  boolean hasSecondaryLease(int height, long nowNs) {
+    return hasHadSuspendedGrant && sentLimits.getSecondaryNs(height) >= nowNs;
   }
 
   long addGrant(int result, int height) {
@@ -141,7 +165,7 @@ public final class GrantorLink extends ProtocolLink {
       return manager.grantor.grants.getId(grant);
     }
     long grantId = addGrant(guard.slot, guard.height);
-    send(new Frame.Guard(grantId, guard.height));
+    send(new Frame.Guard(grantId, guard.height, recordSuspension(guard)));
     return grantId;
   }
 
@@ -165,7 +189,9 @@ public final class GrantorLink extends ProtocolLink {
             result.height,
             expiry,
             guardIds,
-            result.getRunCount()));
+            result.getRunCount(),
+            Frame.Response.UNKNOWN_SERVICE_TIME,
+            recordSuspension(result)));
   }
 
   @Override
@@ -240,6 +266,7 @@ public final class GrantorLink extends ProtocolLink {
   void sendFence(Frame.Fence fence) {
     if (supportsVersion(ClusterVersion.V2)) {
       sendBatches(); // A fence covers only the frames that precede it.
+      sentLimits.cancelSecondary(fence.height());
       send(fence);
     }
   }
@@ -281,6 +308,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   void enqueueSuspension(long grantId, boolean isSuspended) {
+    hasHadSuspendedGrant = true;
     if (isSuspended && !pendingResumptions.isEmpty()) {
       sendBatches(); // A suspension must not pass an earlier resumption.
     }
@@ -364,18 +392,28 @@ public final class GrantorLink extends ProtocolLink {
     // A link without grants follows height 0, so that it becomes current as soon as possible.
     for (int mask = Math.max(1, sentLimits.heightMask); mask != 0 && !isDue; mask &= mask - 1) {
       int height = Integer.numberOfTrailingZeros(mask);
-      long remainingNs = Math.max(sentLimits.getNs(height), nowNs) - nowNs;
-      long minGainNs =
-          remainingNs < manager.settings.getRenewalTimeoutNs()
-              ? remainingNs / SHORT_LEASE_GAIN_DIVISOR
-              : remainingNs;
       isDue =
           manager.leaseLimits.rounds[height] != sentLimits.rounds[height]
-              || manager.leaseLimits.getNs(height) > nowNs + remainingNs + minGainNs;
+              || isWorthRenewal(sentLimits.getNs(height), manager.leaseLimits.getNs(height), nowNs)
+              || (hasHadSuspendedGrant
+                  && supportsVersion(ClusterVersion.V3)
+                  && isWorthRenewal(
+                      sentLimits.getSecondaryNs(height),
+                      manager.leaseLimits.getSecondaryNs(height),
+                      nowNs));
     }
     if (isDue) {
       sendLease(nowNs);
     }
+  }
+
+  private boolean isWorthRenewal(long sentLimitNs, long leaseLimitNs, long nowNs) {
+    long remainingNs = Math.max(sentLimitNs, nowNs) - nowNs;
+    long minGainNs =
+        remainingNs < manager.settings.getRenewalTimeoutNs()
+            ? remainingNs / SHORT_LEASE_GAIN_DIVISOR
+            : remainingNs;
+    return leaseLimitNs > nowNs + remainingNs + minGainNs;
   }
 
   /** R23: an announcement ends with the lease, because a link without one gets no updates. */
@@ -399,12 +437,21 @@ public final class GrantorLink extends ProtocolLink {
     int heightMask = sentLimits.heightMask | 1;
     long[] deadlinesNs = new long[Integer.bitCount(heightMask)];
     long[] rounds = new long[deadlinesNs.length];
+    long[] secondaryDeadlinesNs =
+        manager instanceof CacheManager && supportsVersion(ClusterVersion.V3)
+            ? new long[deadlinesNs.length]
+            : null;
     for (int mask = heightMask, index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
       long leaseLimitNs = manager.leaseLimits.getNs(height);
       rounds[index] = manager.leaseLimits.rounds[height];
       deadlinesNs[index] = toHolderClock(leaseLimitNs);
       sentLimits.raise(height, leaseLimitNs, rounds[index]);
+      if (secondaryDeadlinesNs != null) {
+        long secondaryLimitNs = manager.leaseLimits.getSecondaryNs(height);
+        secondaryDeadlinesNs[index] = toHolderClock(secondaryLimitNs);
+        sentLimits.raiseSecondary(height, secondaryLimitNs);
+      }
     }
     lastLeaseNs = nowNs;
     manager.leaseFrameCount++;
@@ -416,7 +463,8 @@ public final class GrantorLink extends ProtocolLink {
             heightMask,
             deadlinesNs,
             rounds,
-            manager.getPosition()));
+            manager.getPosition(),
+            secondaryDeadlinesNs));
   }
 
   /** Returns whether the holder has gone or is silent, and may still rely on a lease. */

@@ -89,6 +89,12 @@ final class Holder implements ResponseTable.Owner {
     entries.setLong(slot, ROUTING_HASH, routingHash);
     setGrant(slot, link, response.grantId());
     entries.transitionTo(slot, VALID);
+    if (response.isSuspended()) {
+      suspensions.setFlag(link, slot, StampedTable.SUSPENDED_BY_INPUT, true);
+    }
+    if (link.suspendsNewEntries()) {
+      suspensions.setFlag(link, slot, StampedTable.SUSPENDED_BY_LINK, true);
+    }
     var entry =
         new CachedResponse(
             entries,
@@ -111,14 +117,38 @@ final class Holder implements ResponseTable.Owner {
     link.entriesByGrantId.put(grantId, entry);
   }
 
-  /** R17: makes {@code entry}, whose link is closed, that of a grant on another link. */
-  void moveEntry(int entry, HolderLink link, long grantId) {
-    getLink(entry).entriesByGrantId.remove(getGrantId(entry));
+  /**
+   * R17: makes {@code entry}, whose link is closed, that of a grant on another link.
+   *
+   * @param canResume whether that link passes R6 with its primary deadline
+   */
+  void moveEntry(int entry, HolderLink link, long grantId, boolean canResume) {
+    removeGrant(entry);
     setGrant(entry, link, grantId);
-
+    link.suspendedEntryCount += entries.isSuspended(entry) ? 1 : 0;
     entries.getHandle(entry).deadlinesNs = link.lease.deadlines.timesNs;
-    suspensions.setFlag(entry, StampedTable.SUSPENDED_BY_LINK, false);
+    if (canResume) {
+      suspensions.setFlag(link, entry, StampedTable.SUSPENDED_BY_LINK, false);
+    }
     migratedEntryCount++;
+  }
+
+  private void removeGrant(int entry) {
+    HolderLink link = getLink(entry);
+    link.entriesByGrantId.remove(getGrantId(entry));
+    link.suspendedEntryCount -= entries.isSuspended(entry) ? 1 : 0;
+  }
+
+  /**
+   * R6, R26: returns whether a result with these lease limits may depend on {@code entry}. One that
+   * its holder has suspended resumes only when its link covers every primary limit.
+   */
+  boolean coversLimits(CachedResponse entry, long leaseLimitNs, long secondaryLimitNs) {
+    HolderLease lease = getLink(entry.slot).lease;
+    int flags = entries.getSuspensionFlags(entry.slot);
+    return (lease.coversLimit(entry.height, leaseLimitNs)
+            || (flags & StampedTable.SUSPENDED_BY_LINK) != 0)
+        && (flags == 0 || lease.deadlines.getSecondaryNs(entry.height) >= secondaryLimitNs);
   }
 
   /** R25: returns whether scanning all results probably costs less than following these edges. */
@@ -307,7 +337,7 @@ final class Holder implements ResponseTable.Owner {
   boolean reclaim(int stepLimit) {
     for (int step = 0; step < stepLimit && !deadEntries.isEmpty(); step++) {
       int entry = deadEntries.popInt();
-      getLink(entry).entriesByGrantId.remove(getGrantId(entry));
+      removeGrant(entry);
       guards.removeEntry(entry);
       entries.free(entry);
     }

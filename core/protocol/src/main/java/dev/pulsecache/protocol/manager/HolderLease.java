@@ -55,7 +55,7 @@ final class HolderLease {
 
   final Deadlines deadlines = new Deadlines();
 
-  private final Manager manager;
+  private final CacheManager manager;
   private State state = State.UNLEASED;
   private long stateStartNs;
   private long graceEndNs = Long.MIN_VALUE;
@@ -74,7 +74,7 @@ final class HolderLease {
   private long unstableEndNs = Long.MIN_VALUE;
   private @Nullable StorePosition position;
 
-  HolderLease(Manager manager) {
+  HolderLease(CacheManager manager) {
     this.manager = manager;
   }
 
@@ -127,7 +127,9 @@ final class HolderLease {
         && (lease.heightMask() & 1) == 1
         && lease.leaseDurationNs() > 0
         && lease.deadlinesNs().length == Integer.bitCount(lease.heightMask())
-        && lease.rounds().length == lease.deadlinesNs().length;
+        && lease.rounds().length == lease.deadlinesNs().length
+        && (lease.secondaryDeadlinesNs() == null
+            || lease.secondaryDeadlinesNs().length == lease.deadlinesNs().length);
   }
 
   /**
@@ -181,9 +183,14 @@ final class HolderLease {
     if (position != null) {
       deadlines.addHeight(0); // R6 must hold before the first entry is reclaimed (R17).
     }
+    // An origin suspends nothing.
+    long[] secondaryNs = position == null ? lease.secondaryDeadlinesNs() : lease.deadlinesNs();
     for (int mask = lease.heightMask(), index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
       deadlines.raise(height, lease.deadlinesNs()[index], lease.rounds()[index]);
+      if (secondaryNs != null) {
+        deadlines.raiseSecondary(height, secondaryNs[index]);
+      }
     }
   }
 
@@ -216,11 +223,21 @@ final class HolderLease {
   }
 
   /**
-   * R9: returns whether the lease is long enough for the link to enter R5's minimum. Any lease of a
-   * store leader is: no other process can take its reads, and unsaved ones would keep it slow.
+   * R9: returns whether the lease is long enough for the link to enter R5's minimum. A store
+   * leader's must outlast the margin for a suspension, unless {@link #isSlowLeaderAwaited} holds.
    */
   boolean canJoin(long nowNs) {
-    return position == null ? isOnTime(nowNs) : receivedDeadlineNs > nowNs;
+    long marginNs = isSlowLeaderAwaited() ? 0 : scaleTimeoutNs(SUSPENSION_MARGIN_FACTOR);
+    return position == null ? isOnTime(nowNs) : receivedDeadlineNs > nowNs + marginNs;
+  }
+
+  /**
+   * R9: returns whether a slow store leader may delay all results. Around a wide outage, its
+   * dependents would miss while suspended, because failed links hold back the secondary limits.
+   */
+  boolean isSlowLeaderAwaited() {
+    return manager.shardOutages.hasRecentWideOutage(
+        manager.clock.getMonotonicNs(), manager.retentionNs);
   }
 
   /**
@@ -275,10 +292,15 @@ final class HolderLease {
     return nowNs < outageEndNs;
   }
 
+  /** No other process can take the calls of a store leader whose leases still arrive. */
   boolean isLate() {
-    return isOverdue()
+    if (state == State.CURRENT) {
+      return false;
+    }
+    long nowNs = manager.clock.getMonotonicNs();
+    return (isOverdue() && (position == null || nowNs - lastArrivalNs > scaleTimeoutNs(1)))
         || (state == State.AWAITING_LEASE
-            && manager.clock.getMonotonicNs() - stateStartNs > manager.settings.linkTimeoutNs());
+            && nowNs - stateStartNs > manager.settings.linkTimeoutNs());
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,8 @@ public final class HolderLink extends ProtocolLink {
   final long publicId;
 
   final Long2IntOpenHashMap entriesByGrantId = new Long2IntOpenHashMap();
+
+  int suspendedEntryCount;
 
   private final CacheManager cache;
   private final Holder holder;
@@ -90,9 +93,41 @@ public final class HolderLink extends ProtocolLink {
     cache.restartLeases();
     requestLease();
     State state = lease.getState();
-    return cache.isDraining || state == State.LEAVING || state == State.LATE
+    boolean isExcluded = state == State.LEAVING || state == State.LATE;
+    return cache.isDraining || (isExcluded && !suspendsNewEntries())
         ? RequestKind.READ_UNSAVED
         : RequestKind.READ;
+  }
+
+  /**
+   * R26: returns whether this is a suspended store link. No other process can take its reads, and
+   * unsaved ones would keep its leader slow, so it keeps gaining entries.
+   */
+  boolean suspendsNewEntries() {
+    return hasSuspendedEntries && lease.getPosition() != null;
+  }
+
+  /** R26: returns whether the primary lease limits leave out an entry of this link. */
+  boolean boundsSecondaryLimits() {
+    return suspendedEntryCount > 0;
+  }
+
+  /** R17: returns whether the entries of the closed link {@code old} may move to this one. */
+  boolean canSucceed(HolderLink old) {
+    return lease.canSucceed(old.lease) || canSucceedWhileSuspended(old);
+  }
+
+  /**
+   * R26: returns whether they may move here and stay suspended. A caller may not have learned of
+   * their suspension yet, so this link must also cover the deadline of {@code old}.
+   */
+  boolean canSucceedWhileSuspended(HolderLink old) {
+    long deadlineNs = lease.deadlines.getSecondaryNs(0);
+    return suspendsNewEntries()
+        && old.hasSuspendedEntries
+        && !old.isSuspending()
+        && deadlineNs >= old.lease.deadlines.getNs(0)
+        && deadlineNs >= cache.secondaryLimits.getMaxLimitAboveNs(0);
   }
 
   /** Returns the clock sample for a request that is about to be sent, if one is useful. */
@@ -283,7 +318,9 @@ public final class HolderLink extends ProtocolLink {
             guard.height(),
             null,
             AggregateGrants.NO_IDS,
-            0));
+            0,
+            Frame.Response.UNKNOWN_SERVICE_TIME,
+            guard.isSuspended()));
   }
 
   /** Handles a response that no caller awaits. Every response is installed or discarded (R12). */
@@ -309,8 +346,9 @@ public final class HolderLink extends ProtocolLink {
           tasks.runAfterEarlierTasks(() -> setGrantorOutageDistance(outage.distance()));
       case Frame.Witness announcement -> peerWitness = announcement;
       case Frame.Zone zone -> lease.setGrantorZone(zone.name());
-      case Frame.Fence fence -> {
+      case Frame.Fence fence when fence.height() <= Deadlines.MAX_HEIGHT -> {
         var ack = new Frame.FenceAck(fence.fenceId(), fence.height());
+        tasks.runAfterEarlierTasks(() -> lease.deadlines.cancelSecondary(fence.height()));
         runWhenChangesTakeEffect(fence.height(), () -> send(ack));
       }
       case Frame.Guard guard -> installGuard(guard);
@@ -335,7 +373,7 @@ public final class HolderLink extends ProtocolLink {
     if (isClosed) {
       return;
     }
-    if (lease.mayBeEarliest(cache.minDeadlinesNs)) {
+    if (lease.mayBeEarliest(cache.minDeadlinesNs) || boundsSecondaryLimits()) {
       manager.requestLeaseRenewal();
     }
     lease.extend(renewal);
@@ -348,6 +386,9 @@ public final class HolderLink extends ProtocolLink {
           !lease.hasLapsedHeight(nowNs)
               && (hasSuspendedEntries ? lease.tryRejoin(nowNs) : lease.canJoin(nowNs));
       lease.transitionTo(isCurrent ? State.CURRENT : State.LATE);
+      if (!isCurrent && !hasSuspendedEntries && lease.getPosition() != null && acceptsEntries()) {
+        setEntriesSuspended(true);
+      }
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();
     } else if (lease.getState() == State.RECOVERING && lease.hasRecovered(nowNs)) {
@@ -412,6 +453,7 @@ public final class HolderLink extends ProtocolLink {
     if (lease.acceptsDependents()) {
       leaveLeaseLimits();
     }
+    IntStream.range(0, Deadlines.HEIGHT_COUNT).forEach(lease.deadlines::cancelSecondary);
     runWhenChangesTakeEffect(0, () -> toWitness.send(confirmation));
   }
 
@@ -420,7 +462,12 @@ public final class HolderLink extends ProtocolLink {
    * {@code height} upwards, have taken effect at every level.
    */
   private void runWhenChangesTakeEffect(int height, Runnable action) {
-    tasks.runAfterEarlierTasks(() -> LinkFences.awaitHolders(manager, height + 1, action));
+    tasks.runAfterEarlierTasks(
+        () -> {
+          cache.secondaryLimits.cancelLimits(height + 1);
+          manager.requestLeaseRenewal();
+          LinkFences.awaitHolders(manager, height + 1, action);
+        });
   }
 
   private void startMigration() {
@@ -485,13 +532,15 @@ public final class HolderLink extends ProtocolLink {
   }
 
   /**
-   * R9: returns whether the link must stop holding back the lease limits. While its grantor is
-   * merely slow, or a new leader is granting its keys, a short lapse of all results costs less than
-   * the misses of its dependents, because reads wait for the renewal (R8).
+   * R9: returns whether the link must stop holding back the lease limits. While a new leader is
+   * granting its keys, a short lapse of all results costs less than the misses of its dependents,
+   * because reads wait for the renewal (R8).
    */
   private boolean isSuspensionDue(long nowNs) {
     boolean isRenewalExpected =
-        isClosed ? group.findSuccessor(this) != null : lease.isOriginRenewing(nowNs);
+        isClosed
+            ? group.findSuccessor(this) != null
+            : lease.isOriginRenewing(nowNs) && lease.isSlowLeaderAwaited();
     boolean isLapseAnnounced = grantorOutageDistance < Frame.ShardOutage.NONE;
     return (lease.hasRecoveryTimedOut(nowNs, isRenewalExpected, isLapseAnnounced)
             && !tryLapse(nowNs))

@@ -124,8 +124,8 @@ final class KeyReclaimer {
       return;
     }
     pendingBatchCount--;
-    boolean canMove =
-        !migration.isStopped() && !manager.isClearing() && target.lease.canSucceed(link.lease);
+    boolean canMove = !migration.isStopped() && !manager.isClearing() && target.canSucceed(link);
+    boolean canResume = target.lease.canSucceed(link.lease);
     isIncomplete |= !canMove;
     var lostIds = new LongArrayList();
     for (int index = 0; index < newIds.length; index++) {
@@ -138,7 +138,7 @@ final class KeyReclaimer {
               .add(holder.getGrantId(entry));
         }
       } else if (canMove && isReclaimable(entry)) {
-        holder.moveEntry(entry, target, newIds[index]);
+        holder.moveEntry(entry, target, newIds[index], canResume);
       } else {
         target.enqueueRelease(newIds[index]);
       }

@@ -53,7 +53,7 @@ final class LinkFences {
     for (GrantorLink link : manager.grantor.links.values()) {
       if (link.mayBeServed(nowNs)) {
         for (int height = minHeight; height < Deadlines.HEIGHT_COUNT; height++) {
-          if (link.fences.tryAddListener(height, countDown)) {
+          if (link.fences.tryAddListener(height, countDown, nowNs)) {
             pendingCount.incrementAndGet();
           }
         }
@@ -68,8 +68,8 @@ final class LinkFences {
   }
 
   /** Returns false if every change at {@code height} is confirmed. */
-  private boolean tryAddListener(int height, Runnable listener) {
-    if ((unfencedHeightMask & (1 << height)) != 0) {
+  private boolean tryAddListener(int height, Runnable listener, long nowNs) {
+    if ((unfencedHeightMask & (1 << height)) != 0 || link.hasSecondaryLease(height, nowNs)) {
       unfencedHeightMask &= ~(1 << height);
       fencesByHeight.computeIfAbsent(height, _ -> new PendingFence()).id = ++lastFenceId;
       link.sendFence(new Frame.Fence(lastFenceId, height));

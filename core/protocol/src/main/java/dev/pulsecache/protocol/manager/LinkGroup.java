@@ -112,7 +112,7 @@ final class LinkGroup {
   /** Returns a link on which the entries of {@code link} can be reclaimed, or null (R17). */
   @Nullable HolderLink findSuccessor(HolderLink link) {
     for (HolderLink other : links) {
-      if (!other.equals(link) && !other.isClosed && other.lease.canSucceed(link.lease)) {
+      if (!other.equals(link) && !other.isClosed && other.canSucceed(link)) {
         return other;
       }
     }

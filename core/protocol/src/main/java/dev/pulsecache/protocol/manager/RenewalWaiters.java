@@ -18,6 +18,9 @@ final class RenewalWaiters {
   /** The wait for a lease that had ended (R19), as a divisor of the link timeout. */
   private static final int IDLE_WAIT_DIVISOR = 4;
 
+  /** The same for a suspended result (R26), whose late input another instance may supply. */
+  private static final int SUSPENDED_WAIT_DIVISOR = 2;
+
   /** The {@code link} is that of an entry, and null for a result. */
   private record Waiter(
       CachedResponse response,
@@ -108,7 +111,17 @@ final class RenewalWaiters {
             && nowNs < waiter.outageTimeoutNs();
     return response.isValid()
         && !response.hasExpired(manager.clock)
-        && (isShardAwaited || (response.isActive() && nowNs < waiter.lapseTimeoutNs()));
+        && (isShardAwaited || nowNs < getLapseTimeoutNs(waiter));
+  }
+
+  private long getLapseTimeoutNs(Waiter waiter) {
+    CachedResponse response = waiter.response();
+    long secondaryTimeoutNs =
+        manager.leaseLimits.getSecondaryNs(response.height)
+            + manager.settings.linkTimeoutNs() / SUSPENDED_WAIT_DIVISOR;
+    return response.isActive()
+        ? waiter.lapseTimeoutNs()
+        : Math.min(waiter.lapseTimeoutNs(), secondaryTimeoutNs);
   }
 
   boolean isEmpty() {

@@ -37,6 +37,8 @@ final class ShardOutages {
   /** The links of a wide outage. Each stays one until it has recovered, also after the others. */
   private final Set<HolderLink> wideLinks = new HashSet<>();
 
+  private long lastWideOutageNs = Long.MIN_VALUE;
+
   ShardOutages(Collection<HolderLink> links) {
     this.links = links;
   }
@@ -48,12 +50,21 @@ final class ShardOutages {
         links.stream().filter(link -> link.isShardAwaited(nowNs)).toList();
     if (isWideShare(awaitedLinks.size())) {
       wideLinks.addAll(awaitedLinks);
+      lastWideOutageNs = nowNs;
     }
   }
 
   /** Returns whether an outage of the store link {@code link} may delay unrelated results. */
   boolean isWide(HolderLink link) {
     return isWideShare(1) || wideLinks.contains(link);
+  }
+
+  /**
+   * Returns whether every outage would be wide, or one has occurred within {@code retentionNs}.
+   * Links of the failed zone may then still hold back the secondary limits at any level (R26).
+   */
+  boolean hasRecentWideOutage(long nowNs, long retentionNs) {
+    return isWideShare(1) || lastWideOutageNs > nowNs - retentionNs;
   }
 
   private boolean isWideShare(int linkCount) {

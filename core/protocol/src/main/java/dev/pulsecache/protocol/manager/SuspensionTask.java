@@ -16,7 +16,7 @@ final class SuspensionTask extends EntryTask {
   @Override
   void markEntry(long grantId, int entry) {
     if (entry != NONE && !isExempt(entry)) {
-      holder.suspensions.setFlag(entry, flag, isSet);
+      holder.suspensions.setFlag(link, entry, flag, isSet);
     }
   }
 

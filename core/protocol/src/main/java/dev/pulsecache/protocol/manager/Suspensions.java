@@ -36,9 +36,12 @@ final class Suspensions implements WorkQueue.Task {
   }
 
   /** Sets or clears a flag of {@code entry}. After setting it, suspend the dependents. */
-  void setFlag(int entry, int flag, boolean isSet) {
-    if (entries.setSuspended(entry, flag, isSet) && !isSet) {
-      unblockDependents(entry);
+  void setFlag(HolderLink link, int entry, int flag, boolean isSet) {
+    if (entries.setSuspended(entry, flag, isSet)) {
+      link.suspendedEntryCount += isSet ? 1 : -1;
+      if (!isSet) {
+        unblockDependents(entry);
+      }
     }
   }
 
@@ -48,6 +51,12 @@ final class Suspensions implements WorkQueue.Task {
     if (grantor.setSuspended(result, true)) {
       blockResult(result, edge);
     }
+  }
+
+  /** Call it when a result that was saved as suspended has its edges. */
+  void blockNewResult(int result) {
+    results.set(result, Grantor.BLOCKING_EDGE, ~results.get(result, Grantor.FIRST_EDGE));
+    var _ = checkResult(result);
   }
 
   private void blockResult(int result, int edge) {

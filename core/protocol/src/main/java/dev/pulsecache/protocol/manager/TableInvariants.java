@@ -82,6 +82,12 @@ public final class TableInvariants {
 
   private void checkEntries(Holder holder) {
     checkSuspendedEdges(holder);
+    for (HolderLink link : holder.links.values()) {
+      checkCount(
+          "suspended entries of a link",
+          link.suspendedEntryCount,
+          link.entriesByGrantId.values().intStream().filter(holder.entries::isSuspended).count());
+    }
     Int2IntOpenHashMap waitingCounts = countWaitingEdges(holder);
     for (int entry = 0; entry < holder.entries.getSlotLimit(); entry++) {
       EntryState state = holder.entries.getState(entry);

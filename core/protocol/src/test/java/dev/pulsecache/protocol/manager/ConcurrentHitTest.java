@@ -85,6 +85,7 @@ class ConcurrentHitTest {
     }
 
     private void renewLease() {
+      callee.secondaryLagMs = 0L;
       callee.receiveLease(2000);
       while (manager.runPendingWork(1)) {}
     }

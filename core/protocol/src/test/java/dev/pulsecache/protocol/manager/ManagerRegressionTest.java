@@ -25,7 +25,7 @@ class ManagerRegressionTest {
 
   /** Regression case 4. */
   @Test
-  void handlerThatOutlastsItsLeaseIsNotSaved() {
+  void outputOfAHandlerThatOutlastsItsLeaseIsNeverServed() {
     ReadSet readSet = chain.service.newReadSet();
     readSet.add(chain.readRow("row"));
     assertThat(readSet.getUnsavedReason()).isNull();
@@ -35,8 +35,13 @@ class ManagerRegressionTest {
     chain.advanceMs(2100);
 
     assertThat(isWriteReady).isTrue();
-    assertThat(chain.service.save(createKey("page"), Status.OK, new byte[1], readSet))
-        .isInstanceOf(Outcome.Unsaved.class);
+    chain.service.save(createKey("page"), Status.OK, new byte[1], readSet);
+    for (int tick = 0; tick < 200; tick++) {
+      assertThat(chain.service.findResult(createKey("page"))).isNull();
+      chain.serviceToOrigin.toHolder.isPaused = tick < 100;
+      chain.advanceMs(20);
+    }
+    assertThat(chain.service.peekResult(createKey("page"))).isNull();
   }
 
   /** Regression case 6. */

@@ -208,6 +208,10 @@ class ManyEdgesTest {
 
     assertThat(page.isActive()).isFalse();
     assertThat(reports).noneMatch(CachedResponse::isActive);
+    assertThat(
+            manager.holder.edges.getEntry(
+                manager.grantor.results.get(page.slot, Grantor.FIRST_EDGE)))
+        .isEqualTo(replacement.slot);
   }
 
   /** The item may have changed and changed back while the lease had lapsed. */

@@ -20,6 +20,9 @@ final class ScriptedLink {
   /** Sent with each lease, if the test plays an origin. */
   StorePosition position;
 
+  /** If not null, leases have secondary deadlines that are so much earlier (R26). */
+  Long secondaryLagMs;
+
   ScriptedLink(CacheManager holder) {
     this(holder, null);
   }
@@ -45,7 +48,12 @@ final class ScriptedLink {
             (1 << remainingMs.length) - 1,
             deadlinesNs,
             new long[remainingMs.length],
-            position));
+            position,
+            secondaryLagMs == null
+                ? null
+                : LongStream.of(deadlinesNs)
+                    .map(timeNs -> timeNs - MILLISECONDS.toNanos(secondaryLagMs))
+                    .toArray()));
   }
 
   Outcome installEntry(String name, long grantId, int height, String body, long... guardIds) {

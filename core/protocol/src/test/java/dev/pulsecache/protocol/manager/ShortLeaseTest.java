@@ -86,9 +86,12 @@ class ShortLeaseTest {
   }
 
   @Test
-  void readDoesNotWaitForALateService() {
+  void readWaitsOnlyBrieflyForALateService() {
     suspendView(null);
+    assertThat(chain.gateway.awaitRenewal(VIEW, renewals::add)).isTrue();
+    chain.advanceMs(240);
 
+    assertThat(renewals).hasSize(1).containsOnlyNulls();
     assertThat(chain.gateway.awaitRenewal(VIEW, renewals::add)).isFalse();
     assertThat(chain.gateway.awaitEntry(VIEW, renewals::add)).isFalse();
   }

@@ -5,6 +5,7 @@ import static dev.pulsecache.protocol.manager.TestChain.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
@@ -37,16 +38,20 @@ class SuspensionRaceTest {
   void openLinks() {
     manager.setResender(resends::add);
     manager.setRerunExecutor(reruns::add);
+    // SecondaryLeaseTest covers the callers to which a suspended result can be granted (R26).
+    toCaller.wireVersion = ClusterVersion.V2.getWireVersion();
     caller.receive(new Frame.ClockSample(clock.nowNs));
     callee.receiveLease(2000, 2000);
   }
 
   @Test
-  void suspendedEntryIsNotConsumed() {
+  void resultOfASuspendedEntryIsSuspended() {
     Outcome price = installPrice(callee);
     suspendGrant(callee, PRICE_ID);
 
-    assertThat(savePage(price)).isInstanceOf(Outcome.Unsaved.class);
+    savePage(price);
+
+    assertThat(isPageActive()).isFalse();
   }
 
   @Test
@@ -77,9 +82,9 @@ class SuspensionRaceTest {
     suspendGrant(callee, 3);
 
     resumeGrant(PRICE_ID);
-    assertThat(manager.findResult(PAGE)).isNull();
+    assertThat(isPageActive()).isFalse();
     resumeGrant(3);
-    assertThat(manager.findResult(PAGE)).isNotNull();
+    assertThat(isPageActive()).isTrue();
   }
 
   @Test
@@ -139,7 +144,7 @@ class SuspensionRaceTest {
     callee.link.receive(new Frame.Suspend(new long[] {PRICE_ID}));
     while (manager.runPendingWork(1)) {}
 
-    assertThat(manager.findResult(PAGE)).isNull();
+    assertThat(isPageActive()).isFalse();
   }
 
   /** The guard of a late link is not suspended, so it can be stale under a lease. */
@@ -152,7 +157,7 @@ class SuspensionRaceTest {
     callee.link.receive(new Frame.Resume(new long[] {PRICE_ID}));
 
     while (manager.runPendingWork(1)) {
-      assertThat(manager.findResult(PAGE)).isNull();
+      assertThat(isPageActive()).isFalse();
     }
   }
 
@@ -177,9 +182,9 @@ class SuspensionRaceTest {
 
     reruns.getFirst().complete(Status.OK, BODY);
     runUntilIdle();
-    assertThat(manager.findResult(PAGE)).isNull();
+    assertThat(isPageActive()).isFalse();
     resumeGrant(PRICE_ID);
-    assertThat(manager.findResult(PAGE)).isNotNull();
+    assertThat(isPageActive()).isTrue();
   }
 
   @Test
@@ -218,7 +223,7 @@ class SuspensionRaceTest {
     resends.getFirst().listener().accept(installPrice(connectToSuccessor()));
     advanceMs(40);
 
-    assertThat(manager.findResult(PAGE)).isNotNull();
+    assertThat(isPageActive()).isTrue();
   }
 
   @Test
@@ -288,6 +293,12 @@ class SuspensionRaceTest {
     runUntilIdle();
 
     assertThat(manager.findResult(PAGE)).isNull();
+  }
+
+  /** A suspended page stays servable until the limit that it had before (R26). */
+  private boolean isPageActive() {
+    CachedResponse page = manager.peekResult(PAGE);
+    return page != null && page.isActive();
   }
 
   private void suspendRowOfOldLeader() {
