@@ -179,6 +179,7 @@ class VotingTest {
     private final PeerNetwork network;
     private final Map<Integer, CompletableFuture<Boolean>> votes = new ConcurrentHashMap<>();
     private StartIds startIds = new StartIds(List.of(UUID.randomUUID()), Map.of());
+    private long recoveryEpoch;
     private volatile boolean isEmpty;
     private volatile boolean hasReceivedStartId;
     private volatile boolean grantsPreVotes;
@@ -222,6 +223,7 @@ class VotingTest {
       if (message instanceof PeerMessage.StatusRequest(long round, ReplicaStatus sender)) {
         UUID startId = sender.registration().getStartId();
         hasReceivedStartId = startId != null;
+        recoveryEpoch = Math.max(recoveryEpoch, sender.recoveryEpoch());
         if (startId != null && !isEmpty) {
           startIds = startIds.withPeerId(peerId, startId);
         }
@@ -256,7 +258,7 @@ class VotingTest {
                   !isEmpty,
                   false,
                   !isEmpty,
-                  0,
+                  recoveryEpoch,
                   network.formatMembers(),
                   new IncarnationHandshake.State(
                       settings.localId(),
