@@ -67,7 +67,14 @@ These runs show that the first attempt's regression is gone, but no gain.
 **Wrong guess:** I expected a real overload to be a majority at once. For its first 100 ms it is not, and the limits overshoot until leases are late. The unit tests missed this because their server has no callers in between.
 So the tolerance applies only to a steady rate without a wide fault: there, a rise of the latency cannot come from the load. Seed 3 collapses at four times with or without it, which was not traced.
 
-With real processes on four shared cores, the first attempt refused 19 to 21%, 26 to 27% and 35 to 36% in the three steps, against 24 to 25%, 31% and 35 to 43% before, in one run each. The final rule has had no such run.
+The whole workload with real processes, on four cores of a machine with a load average of 60 to 140, one run each:
+
+| Build | 1.3 times | 2 times | 4 times | Failed writes at 4 times |
+|---|---|---|---|--:|
+| Before | 24 to 25%; 100 ms | 31%; 110 ms | 35 to 43%; 1.3 s | 11.7% |
+| Notices dropped | 19 to 21%; 117 ms | 26 to 27%; 151 ms | 35 to 36%; 352 ms | 0 |
+| Only after a wide fault. The generator could not hold 4 times. | 20 to 23%; 565 ms | 31 to 32%; 279 ms | 36 to 37%; 7.9 s | 8.5% |
+| The final rule | 18 to 21%; 105 ms | 27 to 28%; 117 ms | 35%; 230 ms | 0 |
 
 ## Real machines
 

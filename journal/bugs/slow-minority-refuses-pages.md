@@ -7,6 +7,6 @@ The same held for a gateway's own short queue.
 
 **Fix.** Callers mark the notices that only a minority of their calls have. Those and stalls count only for very late requests, or in a wide fault, surge or overload. A gateway's own queue counts from 50 ms. [The design](../slow-minority.md) has the options, and the first attempt, which made a zone's pause worse.
 
-**Test.** `SlowMinorityTest`.
+**Test.** `SlowMinorityTest`. Seven of its cases fail if every notice counts in full. It models the calls, so no test covers the notices' path through `Exchange` and `PeerRequest`.
 
 **Cost.** An overload of one instance among several is, at a steady rate, limited from a standing delay of 100 ms instead of 10 ms, so its admitted requests are slower. That includes a service with one instance per zone.
