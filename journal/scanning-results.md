@@ -46,6 +46,9 @@ One gateway at 3,000 reads/s, with all processes and the client on five cores of
 
 \* The tester's runs. The four changes were not measured separately. In `ManyEdgesTest`, a lease waits fewer than 10,000 steps for 160,000 edges.
 
+With [secondary leases](secondary-leases.md) and that day's admission control, on a busier machine, one more run each at 18 million edges failed 476, 0 and 5,092 reads, all within 2 s of the fault. Every unrelated read hit.
+No run separates those two changes from the machine's load.
+
 ## What remains
 
 - After the crash and the batch, the slowest unrelated read took 1.1 and 1.2 s at 50 million edges. Thousands of handlers with 1,000 calls each were running then, and the client shared their cores. The cause was not isolated.

@@ -39,6 +39,13 @@ used to wait, and the survivors were overloaded. That explanation was not traced
 
 A resent call that got a suspended response also counted as a success, which opened the migration's window. It now counts as a failure; the table is from before that change.
 
+## Checks
+
+The final rules ran over 80,000 simulator seeds without a stale read. A few in 10,000 with outages miss the time limit of survival or liveness, about as many as before.
+`default_lease_outages` 114005 lost a result after a reset, because six resent calls in a row came back `INVALIDATED`. Whether R26 makes that likelier is unknown.
+
+Two short runs of the promise check, with pauses, crashes and failovers, found no stale read or lost write in 390,000 requests. Both failed on refused requests before the first fault, on five cores of an overloaded machine.
+
 ## What remains
 
 - **Unrelated results still wait for a slow leader,** by up to 260 ms at a time, with at most 16 shards and for 30 s after a wide outage. With 20 shards, two late leaders are such an outage. A third deadline, or a second kind of `SUSPEND` for dead links, would remove that exception.

@@ -200,7 +200,8 @@ class SuspensionRaceTest {
 
   @Test
   void suspendedResponseReplacesNothing() {
-    savePage(installPrice(callee));
+    var price = (CachedResponse) installPrice(callee);
+    savePage(price);
     callee.link.onClosed();
     runUntilIdle();
     ScriptedLink successor = connectToSuccessor();
@@ -208,6 +209,7 @@ class SuspensionRaceTest {
     suspendGrant(successor, PRICE_ID);
 
     resends.getFirst().listener().accept(response);
+    var _ = manager.holder.replacer.tryReplace(price, (CachedResponse) response);
 
     // The caller may still serve the page, so the old grant must stay until its deadline.
     assertThat(manager.getStats().migratedEntryCount()).isZero();
