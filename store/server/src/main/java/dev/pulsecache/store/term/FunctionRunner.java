@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,7 +110,11 @@ public final class FunctionRunner {
       } catch (Error e) {
         error = e;
       }
-      loop.execute(() -> returnedRuns.add(this));
+      try {
+        loop.execute(() -> returnedRuns.add(this));
+      } catch (RejectedExecutionException _) {
+        // The replica has stopped, and has failed the task's writes.
+      }
     }
   }
 
