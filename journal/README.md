@@ -22,6 +22,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [What permitted libraries can reach](library-reach.md)
 - [Checking each use of a library, and what an expiry permits](checks-each-use.md)
 - [Builds of untyped rows](row-builds.md)
+- [Which changes of rows no check can see](row-check-limits.md)
 - [One history per shard](one-history-per-shard.md)
 - [Changes that PostgreSQL reports to no other session](postgres-unnoticed-changes.md)
 
@@ -43,6 +44,8 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Identity in the cache key](identity.md)
 - [Live audit and shadow mode](audit-and-shadow-mode.md)
 - [Short leases](short-leases.md)
+- [Faults whose cost does not grow with the edges](scanning-results.md)
+- [Serving suspended results under a second lease](secondary-leases.md)
 - [Proving that a holder has exited](exit-witness.md)
 
 ## Routing and overload
@@ -54,6 +57,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Moving keys away from a slow host](slow-hosts.md)
 - [A few saturated hosts](saturated-hosts.md)
 - [Admission control](overload.md)
+- [Admission beside a few slow hosts](slow-minority.md)
 - [What admission takes for overload](admission-signals.md)
 - [A limit for one overloaded endpoint](endpoint-limit.md)
 - [The brownout on 45 machines](brownout.md)
@@ -72,6 +76,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [When a gateway leaves its load balancer](readiness.md)
 - [Taking back a cold process](harmless-return.md)
 - [A returning zone gets what it proves](zone-return.md)
+- [What the recovery from a fault waits for](zone-recovery-traced.md)
 - [Moving a zone's leaders](zone-failover.md)
 - [Zone faults on the storefront, measured before and after the zone changes](zone-faults-measured.md)
 - [Why the healthy zones stalled](zone-fault-timelines.md)
@@ -126,6 +131,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Batching a link's writes](write-batching.md)
 - [Fewer packets between hosts](packets.md)
 - [Fewer wake-ups and log entries on real machines](paced-polls.md)
+- [The CPU time of a request in lightly loaded JVMs](request-cpu.md)
 - [HTTP server](http-server.md)
 - [Many event loops on few cores](core-sharing.md)
 - [JVM settings for 100 processes on one machine](jvm-settings.md)
