@@ -61,7 +61,7 @@ In each pair the last error came in the same second, or one earlier.
 ## Cold caches
 
 On [270 machines](slow-fleet.md#three-fifths-of-the-size), the hosts that refused calls were mostly those with a shop's whole chain from `product_card` to `store_db`. With warm caches that chain is nearly idle, but those caches were still filling, as they are after a zone's loss.
-The estimate now takes a share of its totals from the cold sample. To choose it, a non-negative regression of the measured hosts on their services (correlation 0.68 to 0.77) predicted the fullest host of each placement. It ignores which calls stay on a host.
+With zones, the estimate now takes a share of its totals from the cold sample. To choose it, a non-negative regression of the measured hosts on their services (correlation 0.68 to 0.77) predicted the fullest host of each placement. It ignores which calls stay on a host.
 
 | Cold share | 0 | 0.1 | **0.2** | 0.4 |
 |---|--:|--:|--:|--:|

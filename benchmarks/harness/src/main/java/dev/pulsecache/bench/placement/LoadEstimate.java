@@ -22,8 +22,8 @@ public final class LoadEstimate {
   private static final double MAX_ARRIVAL_COUNT = 50_000;
 
   /**
-   * The share of the requests that find cold caches. Hosts are fullest while caches fill, after a
-   * start or a zone's loss, and misses load other services than hits do.
+   * The share of the requests that find cold caches after a zone's loss. Hosts are fullest then,
+   * and misses load other services than hits do.
    */
   private static final double COLD_SHARE = 0.2;
 
@@ -93,12 +93,13 @@ public final class LoadEstimate {
     var warmTotals = sumByRoles(warmSample.runArrivals(arrivalCount));
     var coldTotals = sumByRoles(rates);
     rates.keySet().removeIf(flow -> !coldTotals.containsKey(flow.listRoles()));
+    double coldShare = config.zones().getCount() < 2 ? 0 : COLD_SHARE;
     rates.replaceAll(
         (flow, amount) -> {
           double warmRatio =
               warmTotals.getOrDefault(flow.listRoles(), 0.0)
                   / requireNonNull(coldTotals.get(flow.listRoles()));
-          return totalRate * amount * (COLD_SHARE + (1 - COLD_SHARE) * warmRatio);
+          return totalRate * amount * (coldShare + (1 - coldShare) * warmRatio);
         });
     return new LoadEstimate(rates);
   }

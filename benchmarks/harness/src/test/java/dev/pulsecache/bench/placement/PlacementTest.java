@@ -109,9 +109,17 @@ class PlacementTest {
 
     // Half of 100 calls a second, at 1 ms and 100 lookups each.
     assertThat(estimate.getProcessLoad(new ProcessId("wide", 0))).isBetween(0.08, 0.12);
-    // It only fills caches: a fifth of 100 runs in the sample's 5 s, and their wake-ups.
-    assertThat(estimate.getProcessLoad(new ProcessId("narrow", 0))).isBetween(0.004, 0.008);
+    assertThat(estimate.getProcessLoad(new ProcessId("narrow", 0))).isZero();
     assertThat(estimate.getProcessLoad(ProcessId.CLIENT)).isFinite();
+
+    // After a zone's loss it also fills caches: a fifth of 100 runs in the sample's 5 s.
+    var zonedEstimate =
+        LoadEstimate.sampleWorkload(
+            WorkloadFile.parse(text, Overrides.NONE),
+            ClusterFile.parse("{zones: 3}").getConfig(),
+            Balancing.RANDOM,
+            true);
+    assertThat(zonedEstimate.getProcessLoad(new ProcessId("narrow", 0))).isBetween(0.004, 0.008);
   }
 
   @Test
