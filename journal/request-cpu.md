@@ -92,3 +92,18 @@ No third pair was run, and no goodput.
 | Jackson's fast writer of doubles | 0.3 | Version 3.3 has a new algorithm, and stored rows must keep their bytes. |
 | Query parameters reach a record's constructor through a new spreading handle | 0.3 | Blackbird has not been tested with the strict mapper's checks. |
 | Ticks of an idle instance, with their wake-ups | About 3 | Leases, deadlines and queue delays all assume one every 20 ms. |
+
+## One quiet machine
+
+`6b072c2a` and `8187e0a4`, which also has the changes to the protocol and admission, alternated three times on 24 server cores. Each workload held two fixed rates for 10 to 14 s, so **these are no goodput searches.** No run had a violation. Cells list the three runs.
+
+| Workload, requests/s | CPU per request, µs: before | After | Read p99, ms: before | After |
+|---|---|---|---|---|
+| Storefront, 24,000 | 815, 837, 895 | 758, 701, 711 | 37, 44, 184 | 27, 22, 26 |
+| Storefront, 29,000 | 689, 696, 712 | 649, 597, 612 | 75, 39, 81 | 29, 24, 28 |
+| `social-feed`, 15,250 | 910, 890, 951 | 897, 873, 817 | 13, 13, 13 | 14, 14, 12 |
+| `social-feed`, 21,000 | 760, 710, 704 | 675, 640, 653 | 37, 29, 26 | 28, 22, 22 |
+| `hotel-reservation`, 10,000 | 571, 556, 582 | 632, 542, 549 | 7, 7, 7 | 10, 8, 7 |
+| `hotel-reservation`, 14,000 | 402, 395, 412 | 428, 371, 375 | 14, 12, 14 | 26, 11, 13 |
+
+The storefront saved 97% of its calls. Its warm-up of 90 s overloaded both builds, so its periods may include a recovery. Only one period had errors: 2% in the third run of the release at 24,000.

@@ -52,4 +52,4 @@ Two short runs of the promise check, with pauses, crashes and failovers, found n
 - A link that is late by less than 440 ms is not suspended. It shortens every lease above it, which can lapse at the top of a deep graph on slow hosts.
 - Early cutoff and audits skip suspended results.
 - A new leader's work per key is unchanged. On 45 machines, 150,000 and 330,000 keys moved within one 5 s sample, and most errors came afterwards, while the JIT compilers took up to 16 more cores.
-- Nothing here was measured on real machines when it was written.
+- Its own gain on real machines is unknown; [the runs with it](slow-fleet.md#against-the-release) had other changes too.

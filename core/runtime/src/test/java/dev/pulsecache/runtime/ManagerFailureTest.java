@@ -41,7 +41,11 @@ class ManagerFailureTest {
         .withThrowableThat()
         .withMessageContaining("injected");
     assertThat(middle.isReady()).isFalse();
-    TestCluster.waitUntil(() -> cluster.getStatus(FRONT, 1) == Status.UNAVAILABLE);
+    // The front's own result may hit until its lease ends (R26), for which the leaf still waits.
+    ServiceNode front = cluster.getNode("front-0");
+    TestCluster.waitUntil(() -> front.getStats().join().suspendedResultCount() == 1);
+    front.clearCache(_ -> true).join();
+    assertThat(cluster.getStatus(FRONT, 1)).isEqualTo(Status.UNAVAILABLE);
     assertThat(cluster.getNode("leaf-0").getStats().join().revokingResultCount()).isOne();
   }
 }
