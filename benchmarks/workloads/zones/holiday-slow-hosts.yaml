@@ -1,4 +1,4 @@
-# Overlay: pullwick-peak.yaml pullwick-holiday.yaml pullwick-holiday-sizing.yaml zones/holiday-slow-hosts.yaml --zones 3
+# Overlay: pulse bench pullwick-peak.yaml pullwick-holiday.yaml pullwick-holiday-sizing.yaml zones/holiday-slow-hosts.yaml --zones 3
 name: holiday-slow-hosts
 description: >
   60% of the holiday peak while hosts are slowed from outside, then a zone's pause at the peak, and a ramp beyond it.

@@ -82,6 +82,8 @@ final class TestSidecar implements AutoCloseable {
     processes.addAll(instances);
     Map<String, Object> cluster = new HashMap<>(clusterSettings);
     cluster.put("request_timeout", "60s");
+    // Tests tell a hit from a run by random bodies, for which a sampled audit would stop caching.
+    cluster.putIfAbsent("audit_sample_rate", 0);
     cluster.putIfAbsent("security", Map.of("allow_plaintext", true));
     // No instance listens at the address of the service "discovered".
     var dns =
