@@ -95,6 +95,11 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
     }
   }
 
+  /** Writes to the socket at once, ahead of the frames that await the end of the handshake. */
+  final void sendBeforeQueuedFrames(Consumer<ByteBuf> writer) {
+    sendHandshake(requireNonNull(channel).pipeline().context(this), writer);
+  }
+
   public final void attachChannel(Channel newChannel) {
     channel = newChannel;
     ackDelay = new AckDelay(newChannel);

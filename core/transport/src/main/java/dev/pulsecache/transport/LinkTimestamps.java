@@ -47,11 +47,18 @@ final class LinkTimestamps {
   /** Appends a timestamp if {@code nextFrame} is a write, or if the last one is old. */
   void writeTimestamp(Frame nextFrame, ByteBuf output) {
     long nowNs = clock.getMonotonicNs();
-    if (nowNs >= nextTimestampNs
-        || (nextFrame instanceof Frame.Request request && request.kind() == RequestKind.WRITE)) {
+    if (nowNs >= nextTimestampNs || isWrite(nextFrame)) {
       nextTimestampNs = nowNs + INTERVAL_NS;
-      output.writeInt(HEADER).writeLong(nowNs);
+      encodeTimestamp(nowNs, output);
     }
+  }
+
+  static boolean isWrite(Frame frame) {
+    return frame instanceof Frame.Request request && request.kind() == RequestKind.WRITE;
+  }
+
+  static void encodeTimestamp(long timestampNs, ByteBuf output) {
+    output.writeInt(HEADER).writeLong(timestampNs);
   }
 
   /** Returns whether {@code input} starts with a timestamp, which is consumed if it is complete. */

@@ -54,6 +54,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   /** The store id of a called replica, or 0. */
   private long replicaStoreId;
 
+  /** Whether a write request has been queued before the link was established. */
+  private boolean hasQueuedWrite;
+
   private boolean isProbeDue = true;
   private long readCount;
 
@@ -258,11 +261,18 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     if (wasEstablished() && wireVersion >= ClusterVersion.V3.getWireVersion()) {
       storeIds.writeIfChanged(transport.getLearnedStoreId(), output);
     }
-    if (timestamps != null && !isInbound()) {
+    if (!wasEstablished() && LinkTimestamps.isWrite(frame)) {
+      hasQueuedWrite = true;
+      encodeCurrentTime(output);
+    } else if (timestamps != null && !isInbound()) {
       timestamps.writeTimestamp(frame, output);
     }
     encoder.encode(frame, output);
     transport.getStatistics().recordFrame(frame);
+  }
+
+  private static void encodeCurrentTime(ByteBuf output) {
+    LinkTimestamps.encodeTimestamp(SystemClock.INSTANCE.getMonotonicNs(), output);
   }
 
   @Override
@@ -295,6 +305,10 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   @Override
   protected void onEstablished() {
     handshakeTimer.cancel();
+    if (hasQueuedWrite) {
+      // A slow handshake is a bad sample of the clocks' offset, and the write's timestamp is old.
+      sendBeforeQueuedFrames(SocketLink::encodeCurrentTime);
+    }
     transport.learnStoreId(replicaStoreId);
     if (acceptor != null) {
       LinkListener accepted = acceptor.apply(this);

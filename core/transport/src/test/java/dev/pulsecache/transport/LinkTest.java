@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import io.netty.buffer.ByteBuf;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,34 @@ class LinkTest {
     assertThat(inbound.link.getPeerId()).isEqualTo("cart-0");
     assertThat(outbound.link.getPeerId()).isEqualTo("stock-0");
     assertThat(holder.transport.getStatistics().getWriteCount()).isEqualTo(1);
+  }
+
+  @Test
+  void subtractsTheWaitForTheHandshakeFromTheTimeoutOfAWrite() throws Exception {
+    Duration timeout = Duration.ofMinutes(5);
+    Duration pause = Duration.ofMillis(400);
+    var write =
+        new Frame.Request(
+            1, RequestKind.WRITE, new CallKey("stock.put", new byte[0]), timeout.toNanos(), null);
+    var resumeSignal = new CompletableFuture<Void>();
+    var pauseSignal = new CompletableFuture<Void>();
+    grantor.loop.execute(
+        () -> {
+          pauseSignal.complete(null);
+          resumeSignal.join();
+        });
+    try {
+      pauseSignal.get(60, TimeUnit.SECONDS);
+      holder.connect(grantor.address, null, write);
+      Thread.sleep(pause);
+    } finally {
+      resumeSignal.complete(null);
+    }
+
+    var received = (Frame.Request) takeNext(takeNext(grantor.acceptedLinks).frames);
+
+    assertThat(Duration.ofNanos(received.timeoutNs()))
+        .isBetween(timeout.dividedBy(2), timeout.minus(pause.dividedBy(2)));
   }
 
   @Test
