@@ -4,6 +4,7 @@ import dev.pulsecache.runtime.integration.MemberProvider;
 import dev.pulsecache.runtime.integration.MemberProvider.Member;
 import dev.pulsecache.transport.GuardedTask;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ final class DnsWatch implements MemberProvider.Watch {
   private final String name;
   private final NameResolver resolver;
   private final MemberProvider.Listener listener;
+  private final DnsAnswerMerger merger = new DnsAnswerMerger();
   private final Thread thread;
   private int emptyLookupCount;
   private volatile boolean isClosed;
@@ -34,18 +36,16 @@ final class DnsWatch implements MemberProvider.Watch {
 
   private void pollName() {
     try {
-      List<Member> members =
-          resolver.resolve(name).stream()
-              .distinct()
-              .map(
-                  address ->
-                      new Member(null, address.getHostAddress(), null, MemberProvider.State.READY))
-              .toList();
-      emptyLookupCount = members.isEmpty() ? emptyLookupCount + 1 : 0;
-      if (members.isEmpty() && emptyLookupCount < EMPTY_LOOKUPS_BEFORE_REMOVAL) {
+      List<String> answer =
+          resolver.resolve(name).stream().map(InetAddress::getHostAddress).distinct().toList();
+      emptyLookupCount = answer.isEmpty() ? emptyLookupCount + 1 : 0;
+      if (answer.isEmpty() && emptyLookupCount < EMPTY_LOOKUPS_BEFORE_REMOVAL) {
         throw new UnknownHostException("The name " + name + " has no address");
       }
-      listener.handleMembers(members);
+      listener.handleMembers(
+          merger.mergeAnswer(answer).stream()
+              .map(address -> new Member(null, address, null, MemberProvider.State.READY))
+              .toList());
     } catch (IOException e) {
       listener.handleFailure(e);
     }

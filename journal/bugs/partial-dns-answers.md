@@ -1,0 +1,13 @@
+# DNS answers with random subsets multiplied calls
+
+**Found by** a model tester: when each answer had a random two of four instances, calls multiplied 80 times. Some name servers answer like that by default, with three or eight addresses.
+
+**Cause.** Each answer replaced the members, so every second a caller closed links and dropped the responses that had come over them.
+
+**Fix.** `DnsAnswerMerger` takes the answers for partial once one brings an omitted address back while it omits another. It then keeps an address until a random subset would have had it twelve times.
+
+**Not chosen.** Keeping every omitted address for a fixed time would delay each removal for everyone, and no fixed time suits both two of four and three of forty. Keeping it while it is healthy would make a removal from DNS ineffective.
+
+**Test.** `DnsAnswerMergerTest`. No real name server was run.
+
+**Cost.** With partial answers, a removed instance stays a member for 12 s times the ratio of all addresses to those of an answer. That also holds for as long after one instance becomes ready again in the second in which another leaves.
