@@ -236,6 +236,13 @@
               <!-- Keeps the sync records of test replicas out of the home directory. -->
               <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
             </environmentVariables>
+            <!-- A test that hangs fails with a thread dump. -->
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = 12m
+                junit.jupiter.execution.timeout.threaddump.enabled = true
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <!-- With protobuf-maven-plugin, selects the protoc for this machine. -->

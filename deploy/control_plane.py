@@ -1,8 +1,10 @@
 """A private Kubernetes control plane, with nodes that exist only as objects."""
 
 import contextlib
+import itertools
 import json
 import os
+import random
 import socket
 import ssl
 import subprocess
@@ -36,9 +38,17 @@ def wait_until(condition: Callable[[], object], description: str, timeout_s: flo
     raise TimeoutError(f"The timeout of {timeout_s} s expired before {description}; last error: {last_error}")
 
 
+def is_port_free(port: int) -> bool:
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+        return True
+    except OSError:
+        return False
+
+
 def allocate_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+    """Neither the kernel nor `pulse up` assigns these ports, so they stay free until their servers listen."""
+    return list(itertools.islice(filter(is_port_free, random.sample(range(5500, 7000), 1500)), count))
 
 
 class ControlPlane:

@@ -49,8 +49,8 @@ stop_processes() {
 }
 trap stop_processes EXIT
 
-# A random block of ports lets several copies run on one machine.
-prefix=${PORT_PREFIX:-$((310 + RANDOM % 17))}
+# A random block of ports lets several copies run on one machine. pulse up allocates only higher ones.
+prefix=${PORT_PREFIX:-$((35 + RANDOM % 17))}
 sed -E "s/250([0-9]{2})/$prefix\1/g" "$source_directory/cluster.yaml" >cluster.yaml
 address=127.0.0.1:${prefix}00
 export STOREFRONT_PORT=${prefix}01 OFFERS_PORT=${prefix}02 PRICING_PORT=${prefix}03

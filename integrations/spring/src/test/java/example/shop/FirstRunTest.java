@@ -3,14 +3,12 @@ package example.shop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.spring.PulseCacheable;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.example.plugin.ClockPlugin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,18 +109,13 @@ class FirstRunTest {
   /** Returns the output of the process. */
   private String runShop(String... options) throws Exception {
     Path clusterFile = directory.resolve("cluster.yaml");
-    // On 127.0.0.1, another test could take a port before the process has started.
-    String host = "127.0.8." + ThreadLocalRandom.current().nextInt(1, 255);
-    try (var link = new ServerSocket(0, 1, InetAddress.ofLiteral(host));
-        var admin = new ServerSocket(0, 1, InetAddress.ofLiteral(host))) {
-      Files.writeString(
-          clusterFile,
-          """
-          services: {shop: {instances: [{id: shop-0, link: "%s:%d", admin: "%s:%d"}]}}
-          store: {shards: 0}
-          """
-              .formatted(host, link.getLocalPort(), host, admin.getLocalPort()));
-    }
+    Files.writeString(
+        clusterFile,
+        """
+        services: {shop: {instances: [{id: shop-0, link: "%s", admin: "%s"}]}}
+        store: {shards: 0}
+        """
+            .formatted(PortAllocator.allocateAddress(), PortAllocator.allocateAddress()));
     var builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.LinkSettings;
@@ -122,9 +123,8 @@ class DeploymentCheckTest {
     return ClusterFile.parse(clusterFile).getConfig();
   }
 
-  /** The kernel may return one free port twice, so each address has a host of its own. */
   private Address createAddress() throws IOException {
-    return new Address("127.0.7." + ++addressCount, GatewayProcess.findFreeAddress().port());
+    return new Address("127.0.7." + ++addressCount, PortAllocator.allocateAddress().port());
   }
 
   private String createClusterFile() throws IOException {

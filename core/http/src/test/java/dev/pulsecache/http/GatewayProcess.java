@@ -14,6 +14,7 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
@@ -24,8 +25,6 @@ import dev.pulsecache.transport.IoLoop;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
@@ -49,7 +48,7 @@ final class GatewayProcess implements AutoCloseable {
   }
 
   GatewayProcess(String extraYaml, Application application) throws IOException {
-    Address link = findFreeAddress();
+    Address link = PortAllocator.allocateAddress();
     config =
         ClusterFile.parse(
                 "name: test\nservices: {shop: {instances: [{id: shop-0, link: '%s', admin: '127.0.0.1:1'}]}}\n%s"
@@ -81,12 +80,6 @@ final class GatewayProcess implements AutoCloseable {
         new GatewayProcess("request_timeout: 60s\nmemory: {results: 8MiB, dependencies: 4MiB}")) {
       System.out.println(process.gateway.getAddress().getPort());
       System.in.readAllBytes();
-    }
-  }
-
-  static Address findFreeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return Address.ofLoopback(socket.getLocalPort());
     }
   }
 

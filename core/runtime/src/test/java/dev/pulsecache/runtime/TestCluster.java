@@ -15,6 +15,7 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Status;
@@ -28,7 +29,6 @@ import dev.pulsecache.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,8 +81,8 @@ final class TestCluster implements AutoCloseable {
       NodeOptions.DEFAULT.withMemberProvider(new Discovery(this::resolveName));
 
   TestCluster() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
+    try {
+      port = PortAllocator.allocateAddress().port();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

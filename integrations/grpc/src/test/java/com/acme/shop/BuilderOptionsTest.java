@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.grpc.PulseGrpc;
 import dev.pulsecache.transport.DevelopmentCertificates;
@@ -240,7 +241,7 @@ class BuilderOptionsTest {
   }
 
   private void startInstances(String grpcSettings, boolean hasTls) throws IOException {
-    address = TestCluster.allocateAddress();
+    address = PortAllocator.allocateAddress();
     String tls =
         "{tls: {certificate: %s, private_key: %s, trusted_certificates: %s}}"
             .formatted(
@@ -271,7 +272,7 @@ class BuilderOptionsTest {
 
   private static String describeInstance(String id) throws IOException {
     return "{id: %s, link: \"%s\", admin: \"%s\"}"
-        .formatted(id, TestCluster.allocateAddress(), TestCluster.allocateAddress());
+        .formatted(id, PortAllocator.allocateAddress(), PortAllocator.allocateAddress());
   }
 
   private ServerCredentials createMutualTlsCredentials() throws IOException {

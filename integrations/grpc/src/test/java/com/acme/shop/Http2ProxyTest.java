@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.sidecar.http2.Http2Client;
 import dev.pulsecache.sidecar.http2.Http2Server;
@@ -334,7 +335,7 @@ class Http2ProxyTest {
             factory,
             budget,
             Address.ofLoopback(portMapper.apply(server.getPort())).toSocketAddress());
-    Address address = TestCluster.allocateAddress();
+    Address address = PortAllocator.allocateAddress();
     proxyServer =
         new Http2Server(
             loop,

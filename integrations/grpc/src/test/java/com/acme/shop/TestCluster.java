@@ -1,5 +1,6 @@
 package com.acme.shop;
 
+import static dev.pulsecache.config.PortAllocator.allocateAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.Address;
@@ -23,9 +24,6 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -36,8 +34,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The chain "front" (Java), "proxied" (a sidecar), "catalog" (Java), on real sockets, with a store.
@@ -45,10 +41,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class TestCluster implements AutoCloseable {
   private static final String LISTED_METHOD = "shop.Catalog/GetListedProduct";
-
-  /** Below the ephemeral range, so that no outbound connection takes an allocated port. */
-  private static final AtomicInteger nextPort =
-      new AtomicInteger(new Random().nextInt(20_000, 30_000));
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Address versionAddress = allocateAddress();
@@ -203,15 +195,6 @@ final class TestCluster implements AutoCloseable {
   private <T extends AutoCloseable> T addResource(T resource) {
     resources.push(resource);
     return resource;
-  }
-
-  static Address allocateAddress() throws IOException {
-    try (var socket =
-        new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-      return Address.ofLoopback(socket.getLocalPort());
-    } catch (BindException _) {
-      return allocateAddress();
-    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pulsecache.sidecar;
 
+import static dev.pulsecache.config.PortAllocator.allocateAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
@@ -15,9 +16,6 @@ import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,8 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The entry service "shop": a sidecar, and an application whose routes the test adds. The
@@ -36,10 +32,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class TestSidecar implements AutoCloseable {
   static final String VERSION = "1";
-
-  /** Below the ephemeral range, so that no outbound connection takes an allocated port. */
-  private static final AtomicInteger nextPort =
-      new AtomicInteger(new Random().nextInt(10_000, 19_000));
 
   HttpServer application = HttpServer.create(allocateAddress().toSocketAddress(), 0);
   final Address proxyAddress = allocateAddress();
@@ -208,15 +200,6 @@ final class TestSidecar implements AutoCloseable {
           HttpResponse.BodyHandlers.ofString());
     } catch (InterruptedException e) {
       throw new IOException(e);
-    }
-  }
-
-  static Address allocateAddress() throws IOException {
-    try (var socket =
-        new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-      return Address.ofLoopback(socket.getLocalPort());
-    } catch (BindException _) {
-      return allocateAddress();
     }
   }
 

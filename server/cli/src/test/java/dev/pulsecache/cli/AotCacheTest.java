@@ -2,7 +2,7 @@ package dev.pulsecache.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.launcher.local.PortAllocator;
+import dev.pulsecache.config.PortAllocator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

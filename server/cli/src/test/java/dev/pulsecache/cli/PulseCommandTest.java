@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.Address;
-import dev.pulsecache.launcher.local.PortAllocator;
+import dev.pulsecache.config.PortAllocator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.launcher.ProcessOptions;
 import dev.pulsecache.launcher.PulseProcess;
-import dev.pulsecache.launcher.local.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,6 +7,7 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.sidecar.Sidecar;
 import dev.pulsecache.transport.EpollLoop;
@@ -24,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SidecarRoleTest {
-  private final int applicationPort = findFreePort();
-  private final int httpPort = findFreePort();
+  private final int applicationPort = PortAllocator.allocateAddress().port();
+  private final int httpPort = PortAllocator.allocateAddress().port();
 
   @AutoClose private final EpollLoop loop = new EpollLoop("shop-0");
 
@@ -100,7 +101,12 @@ class SidecarRoleTest {
     var address = Address.ofLoopback(0);
     var instance =
         new InstanceConfig("shop-0", "shop", address, address, Address.ofLoopback(httpPort));
-    var settings = Map.of("application_port", applicationPort, "proxy_port", findFreePort());
+    var settings =
+        Map.of(
+            "application_port",
+            applicationPort,
+            "proxy_port",
+            PortAllocator.allocateAddress().port());
     ClusterConfig config =
         ClusterFile.of(
                 Map.of(
@@ -116,12 +122,6 @@ class SidecarRoleTest {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
       socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
       assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
-    }
-  }
-
-  private static int findFreePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
     }
   }
 }

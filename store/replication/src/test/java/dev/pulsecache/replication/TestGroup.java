@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.protocol.ClusterVersion;
@@ -20,7 +21,6 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,13 +74,11 @@ public final class TestGroup implements AutoCloseable {
     createWait().until(condition);
   }
 
-  /** Uses a loopback address on which no outbound connection can take the port between runs. */
   void assignAddress(String id) throws IOException {
     InetAddress host =
         InetAddress.ofLiteral("127.0.7." + ThreadLocalRandom.current().nextInt(1, 255));
-    try (var socket = new ServerSocket(0, 1, host)) {
-      members.put(id, new Member(id, new InetSocketAddress(host, socket.getLocalPort())));
-    }
+    int port = PortAllocator.allocateAddress().port();
+    members.put(id, new Member(id, new InetSocketAddress(host, port)));
   }
 
   /** Gives the host name of {@code id} another IP address, as a change in DNS does. */

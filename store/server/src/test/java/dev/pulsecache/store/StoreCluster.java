@@ -10,6 +10,7 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
@@ -30,16 +31,12 @@ import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,10 +55,7 @@ import org.awaitility.core.ConditionFactory;
 public final class StoreCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  /** No outbound connection uses this address, so none takes a port between two runs of a node. */
   private final String host = "127.0.8." + ThreadLocalRandom.current().nextInt(1, 255);
-
-  private final Set<Integer> ports = new HashSet<>();
   private final NetworkFaults network = new NetworkFaults();
   private final Map<String, IoLoop> loops = new ConcurrentHashMap<>();
   private final Map<String, StoreNode> replicas = new ConcurrentHashMap<>();
@@ -208,9 +202,8 @@ public final class StoreCluster implements AutoCloseable {
   }
 
   private String allocateAddress() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(host))) {
-      int port = socket.getLocalPort();
-      return ports.add(port) ? host + ":" + port : allocateAddress();
+    try {
+      return host + ":" + PortAllocator.allocateAddress().port();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

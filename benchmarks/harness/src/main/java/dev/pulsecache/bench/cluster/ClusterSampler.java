@@ -12,6 +12,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,6 +21,7 @@ import tools.jackson.databind.JsonNode;
  * pauses are read from outside, so they cover processes that are starting or do not answer.
  */
 public final class ClusterSampler implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ClusterSampler.class);
   private static final Duration TIMEOUT = Duration.ofMillis(750);
 
   /** Sampling all processes at once would saturate the cores for long enough to raise the p99. */
@@ -61,17 +64,28 @@ public final class ClusterSampler implements AutoCloseable {
       for (int timeS = 0; !Thread.interrupted(); ) {
         clock.sleepUntil(timeS);
         timeS = Math.max(timeS, (int) clock.getTimeS());
-        List<CompletableFuture<Sample>> samples = new ArrayList<>();
-        Map<ProcessConfig, Long> pids = servers.findPids();
-        for (var entry : pids.entrySet()) {
-          clock.sleepUntil(timeS + samples.size() * Math.min(SPACING_S, MAX_ROUND_S / pids.size()));
-          samples.add(sampleProcess(entry.getKey(), entry.getValue()));
-        }
-        servers.findDatabase().ifPresent(database -> samples.addAll(sampleDatabase(database)));
-        listener.handleSamples(timeS++, samples.stream().map(CompletableFuture::join).toList());
+        listener.handleSamples(timeS, collectSamples(timeS));
+        timeS++;
       }
     } catch (InterruptedException _) {
       // Closed.
+    }
+  }
+
+  /** A failed round has no samples, because the run waits for the listener's last round. */
+  private List<Sample> collectSamples(int timeS) throws InterruptedException {
+    try {
+      List<CompletableFuture<Sample>> samples = new ArrayList<>();
+      Map<ProcessConfig, Long> pids = servers.findPids();
+      for (var entry : pids.entrySet()) {
+        clock.sleepUntil(timeS + samples.size() * Math.min(SPACING_S, MAX_ROUND_S / pids.size()));
+        samples.add(sampleProcess(entry.getKey(), entry.getValue()));
+      }
+      servers.findDatabase().ifPresent(database -> samples.addAll(sampleDatabase(database)));
+      return samples.stream().map(CompletableFuture::join).toList();
+    } catch (RuntimeException e) {
+      logger.warn("Cannot sample the processes at second {}", timeS, e);
+      return List.of();
     }
   }
 

@@ -8,7 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.config.Address;
-import dev.pulsecache.launcher.local.PortAllocator;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.WorkloadFile;

@@ -10,7 +10,7 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
-import dev.pulsecache.launcher.local.PortAllocator;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.Workload;
 import dev.pulsecache.workload.WorkloadFile;

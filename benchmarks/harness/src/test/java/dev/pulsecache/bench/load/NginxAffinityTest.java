@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.http.server.HttpLimits;
-import dev.pulsecache.launcher.local.PortAllocator;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -77,10 +77,10 @@ class NginxAffinityTest {
 
   @AfterEach
   void stopServers() throws InterruptedException {
-    client.close();
+    client.shutdownNow();
     if (nginx != null) {
-      nginx.destroy();
-      nginx.waitFor();
+      // A single nginx process misses a SIGTERM that arrives just before its epoll_wait.
+      nginx.destroyForcibly().waitFor();
     }
     gateways.values().forEach(server -> server.stop(0));
   }

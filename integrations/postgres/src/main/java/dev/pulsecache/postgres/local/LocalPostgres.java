@@ -3,11 +3,11 @@ package dev.pulsecache.postgres.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.PortAllocator;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -36,12 +36,9 @@ public record LocalPostgres(Path directory, InetSocketAddress address, List<Stri
       var users = directory.getFileSystem().getUserPrincipalLookupService();
       Files.setOwner(directory, users.lookupPrincipalByName("postgres"));
     }
-    // No outbound connection uses this address, so none takes the port during a restart.
     var host = InetAddress.ofLiteral("127.0.9." + ThreadLocalRandom.current().nextInt(1, 255));
-    try (var socket = new ServerSocket(0, 1, host)) {
-      return new LocalPostgres(
-          directory, new InetSocketAddress(host, socket.getLocalPort()), commandPrefix);
-    }
+    int port = PortAllocator.allocateAddress().port();
+    return new LocalPostgres(directory, new InetSocketAddress(host, port), commandPrefix);
   }
 
   public static boolean isInstalled() {

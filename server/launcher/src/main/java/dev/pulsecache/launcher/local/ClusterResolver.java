@@ -8,6 +8,7 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ServiceConfig;

@@ -2,6 +2,7 @@ package dev.pulsecache.launcher.local;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.FileLocks;
 import dev.pulsecache.config.PrivateFiles;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.StateDirectoryId;

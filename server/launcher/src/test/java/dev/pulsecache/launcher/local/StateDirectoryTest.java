@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.http.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,11 @@
-package dev.pulsecache.launcher.local;
+package dev.pulsecache.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +22,11 @@ class PortAllocatorTest {
 
   @Test
   void allocatesDistinctPortsConcurrently() throws Exception {
-    assertThat(
-            ConcurrentTasks.runAll(
-                Collections.nCopies(200, 0), _ -> PortAllocator.allocateAddress()))
-        .doesNotHaveDuplicates();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Callable<Address> allocation = PortAllocator::allocateAddress;
+      assertThat(executor.invokeAll(Collections.nCopies(200, allocation)))
+          .map(Future::resultNow)
+          .doesNotHaveDuplicates();
+    }
   }
 }

@@ -1,6 +1,5 @@
-package dev.pulsecache.launcher.local;
+package dev.pulsecache.config;
 
-import dev.pulsecache.config.Address;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -13,9 +12,9 @@ import java.util.stream.IntStream;
 /**
  * Allocates loopback ports that stay free until a process binds them, and while it restarts.
  *
- * <p>The ports lie outside the kernel's ephemeral range, so no outgoing connection takes one. All
- * of a user's launchers advance one cursor in a locked file, so a port is offered again only after
- * the rest of the range.
+ * <p>The ports lie outside the kernel's ephemeral range, so neither an outgoing connection nor a
+ * listener on port 0 takes one. All of a user's processes advance one cursor in a locked file, so a
+ * port is offered again only after the rest of the range.
  */
 public final class PortAllocator {
   private static final int FIRST_PORT = 10_000;
@@ -46,7 +45,7 @@ public final class PortAllocator {
               return address;
             }
           }
-          throw new LaunchException("none of " + ports.length + " candidate ports is free");
+          throw new IOException("none of " + ports.length + " candidate ports is free");
         });
   }
 
@@ -64,7 +63,7 @@ public final class PortAllocator {
             .toArray();
   }
 
-  static boolean isFree(Address address) {
+  public static boolean isFree(Address address) {
     try (var socket = new ServerSocket()) {
       socket.bind(address.toSocketAddress());
       return true;

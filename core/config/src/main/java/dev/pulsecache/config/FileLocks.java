@@ -1,4 +1,4 @@
-package dev.pulsecache.launcher.local;
+package dev.pulsecache.config;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -10,15 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** Mutual exclusion between processes and between threads, for short actions. */
-final class FileLocks {
-  interface LockedAction<T> {
+public final class FileLocks {
+  public interface LockedAction<T> {
     T run(FileChannel lockedFile) throws IOException;
   }
 
   private FileLocks() {}
 
   // Synchronized because a file lock belongs to the whole JVM.
-  static synchronized <T> T runLocked(Path file, LockedAction<T> action) throws IOException {
+  public static synchronized <T> T runLocked(Path file, LockedAction<T> action) throws IOException {
     try (var channel = FileChannel.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS);
         var _ = channel.lock()) {
       return action.run(channel);
