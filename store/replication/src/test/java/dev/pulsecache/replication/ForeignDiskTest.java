@@ -3,8 +3,10 @@ package dev.pulsecache.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.ClusterVersion;
+import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +119,66 @@ class ForeignDiskTest extends GroupTestBase {
   }
 
   @Test
+  void oldDiskBesideALaggingOneIsSupersededAfterAReboot() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    group.stopReplica("c");
+    Path oldDisk = group.backUpDisk("a");
+    for (String id : List.of("a", "b")) {
+      group.stopReplica(id);
+      TestGroup.waitUntil(group.startReplica(id).log::isReady);
+    }
+    group.writeValues("acknowledged");
+    group.stopAll();
+    rebootWithDisk("a", oldDisk);
+
+    group.startAll();
+
+    group.waitForValues("first", "acknowledged");
+    assertThat(listSupersededIds()).containsExactly("a");
+  }
+
+  /** The start ids are those of the previous test, but here a has the acknowledged write. */
+  @Test
+  void diskOfAPartialCloneSupersedesNoCurrentDisk() throws IOException {
+    other.hasSyncRecords = true;
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    group.stopReplica("c");
+    List<String> clonedIds = List.of("a", "b");
+    for (String id : clonedIds) {
+      other.restoreDisk(id, group.backUpDisk(id));
+      SyncRecord.deleteRecord(other.getSyncRecordFile(id), other.getDataDirectory(id));
+    }
+    group.writeValues("acknowledged");
+    group.stopAll();
+    for (String id : clonedIds) {
+      assertThat(other.startReplica(id).log.trustDisk().join()).isTrue();
+    }
+    other.writeValues("foreign");
+    // A later start with a proof must not make the copy an original.
+    other.stopReplica("b");
+    TestGroup.waitUntil(other.startReplica("b").log::isReady);
+    other.stopAll();
+    rebootWithDisk("b", other.getDataDirectory("b"));
+
+    group.assertRefusalToRun();
+
+    assertThat(listSupersededIds()).isEmpty();
+  }
+
+  /** Replaces the disk of {@code id} and its record by {@code source}. */
+  private void rebootWithDisk(String id, Path source) throws IOException {
+    for (String rebootedId : IDS) {
+      group.rebootHost(rebootedId);
+    }
+    group.restoreDisk(id, source);
+    SyncRecord.deleteRecord(group.getSyncRecordFile(id), group.getDataDirectory(id));
+  }
+
+  @Test
   void foreignDiskFinalizesNoUpgrade() throws IOException {
     other.startAll();
     other.raiseClusterVersion(ClusterVersion.LATEST);
@@ -187,8 +249,13 @@ class ForeignDiskTest extends GroupTestBase {
 
   private void assertOnlySuperseded(List<String> expectedIds) {
     group.waitForValues("acknowledged");
-    assertThat(group.getMembers().stream().map(Member::id))
-        .filteredOn(
+    assertThat(listSupersededIds()).isEqualTo(expectedIds);
+  }
+
+  private List<String> listSupersededIds() {
+    return group.getMembers().stream()
+        .map(Member::id)
+        .filter(
             id ->
                 group
                         .getDataDirectory(id)
@@ -196,6 +263,6 @@ class ForeignDiskTest extends GroupTestBase {
                         .list((_, name) -> name.startsWith("superseded-"))
                         .length
                     > 0)
-        .isEqualTo(expectedIds);
+        .toList();
   }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of a, b and c, to which the configuration adds d and e. */
 class GroupGrowthTest extends GroupTestBase {
@@ -67,17 +66,41 @@ class GroupGrowthTest extends GroupTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The record of a member that no disk knows looks like a leftover of another store",
-      withExceptions = AssertionError.class)
   void recordsOfEmptyAddedMembersExposeCopiesFromBeforeTheGrowth() throws IOException {
     growAndRestoreEarlierMembers();
     group.eraseDisk("d");
     group.eraseDisk("e");
 
+    group.assertRefusalToRun();
+
+    group.acceptLoss();
+    group.writeValues("later");
+    group.waitForValues("later");
+  }
+
+  @Test
+  void recordsOfAnEarlierStoreDoNotStopAGrowth() throws IOException {
+    finalizeUpgrade();
+    group.stopAll();
+    try (var earlier =
+        new TestGroup(
+            Files.createDirectory(directory.resolve("earlier")), "a", "b", "c", "d", "e")) {
+      earlier.hasSyncRecords = true;
+      earlier.startAll();
+      earlier.writeValues("foreign");
+      earlier.stopAll();
+      group.startAll();
+      group.writeValues("acknowledged");
+      group.stopAll();
+      for (String id : List.of("d", "e")) {
+        Files.copy(earlier.getSyncRecordFile(id), group.getSyncRecordFile(id));
+      }
+    }
+    addMembers();
+
     group.startAll();
 
-    assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
+    group.waitForValues("acknowledged");
   }
 
   private void growAndRestoreEarlierMembers() throws IOException {

@@ -39,6 +39,7 @@ public final class DataDirectory implements Closeable {
   private static final String ID_FILE_NAME = "directory-id";
   private static final String INCOMPLETE_FILE_NAME = "incomplete";
   private static final String JOINED_FILE_NAME = "joined";
+  private static final String ORIGINAL_MARK = "original";
   private static final String CHECKSUM_KEY = "crc32c=";
   private static final String MEMBERS_KEY = "members=";
   private static final String DATA_FILE_PATTERN = "(log|snapshot)-\\d{10}";
@@ -51,6 +52,7 @@ public final class DataDirectory implements Closeable {
   private volatile List<String> memberIds;
   private volatile StartIds startIds = StartIds.EMPTY;
   private volatile @Nullable UUID joinedId;
+  private volatile boolean isJoinOriginal;
   private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
   /** Creates {@code path} if necessary and locks it against other processes. */
@@ -170,13 +172,24 @@ public final class DataDirectory implements Closeable {
     return joinedId;
   }
 
+  /**
+   * Returns whether the data is known not to have run in a copy of a part of the group: one of its
+   * starts has heard from every peer, and each later one had a {@link DiskProof}.
+   */
+  public boolean isOriginal() {
+    List<UUID> localIds = startIds.localIds();
+    return isJoinOriginal && !localIds.isEmpty() && localIds.getLast().equals(joinedId);
+  }
+
   /** Makes the latest start the {@linkplain #getJoinedId joined} one, durably. */
-  public void recordJoin() throws IOException {
+  public void recordJoin(boolean isOriginal) throws IOException {
     UUID startId = startIds.localIds().getLast();
+    String text = startId + "\n" + (isOriginal ? ORIGINAL_MARK + "\n" : "");
     renameDurably(
-        Files.writeString(getTemporaryPath(JOINED_FILE_NAME), appendChecksum(startId + "\n")),
+        Files.writeString(getTemporaryPath(JOINED_FILE_NAME), appendChecksum(text)),
         resolveFile(JOINED_FILE_NAME));
     joinedId = startId;
+    isJoinOriginal = isOriginal;
   }
 
   /** Returns the members that form majorities. The configuration may have added more. */
@@ -291,8 +304,11 @@ public final class DataDirectory implements Closeable {
     if (Files.exists(file)) {
       checkIdentity(file);
       Path joinedFile = resolveFile(JOINED_FILE_NAME);
-      joinedId =
-          Files.exists(joinedFile) ? UUID.fromString(readIdentity(joinedFile).strip()) : null;
+      if (Files.exists(joinedFile)) {
+        List<String> lines = readIdentity(joinedFile).lines().toList();
+        joinedId = UUID.fromString(lines.getFirst());
+        isJoinOriginal = lines.contains(ORIGINAL_MARK);
+      }
     } else if (listFiles(DATA_FILE_PATTERN).isEmpty()) {
       markIncomplete();
       writeIdentity();

@@ -47,6 +47,13 @@ public record StartIds(List<UUID> localIds, Map<String, UUID> peerIds) {
     return localIds.isEmpty() ? 0 : localIds.getLast().getMostSignificantBits();
   }
 
+  /** Returns the number of the latest known start of any replica, or 0. */
+  public long getLatestKnownNumber() {
+    return peerIds.values().stream()
+        .mapToLong(UUID::getMostSignificantBits)
+        .reduce(getStartNumber(), Math::max);
+  }
+
   public String formatLines() {
     var text = new StringBuilder();
     localIds.forEach(id -> text.append(LOCAL_KEY + "=" + id + "\n"));

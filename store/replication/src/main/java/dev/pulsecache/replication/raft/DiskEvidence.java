@@ -53,9 +53,25 @@ record DiskEvidence(
     Verdict lineage = checkLineage();
     return lineage == Verdict.CURRENT
             && (syncRecord != Comparison.CONSISTENT
+                || predatesGrowth()
                 || getWitnessedIndex() > local.lastEntry().index())
         ? Verdict.INCOMPLETE
         : lineage;
+  }
+
+  /**
+   * Returns whether an added member has lost a disk on which it started after every start that the
+   * counted members know. It could do so only once all of them had counted it, so their disks are
+   * old. The record of an earlier store has an earlier start, and a running peer refutes any other.
+   */
+  boolean predatesGrowth() {
+    long latestNumber =
+        streamMembers()
+            .mapToLong(member -> member.registration().startIds().getLatestKnownNumber())
+            .reduce(0, Math::max);
+    return local.hasHistory()
+        && peers.stream().noneMatch(ReplicaStatus::recovered)
+        && addedPeers.stream().anyMatch(peer -> peer.lostStartNumber() > latestNumber);
   }
 
   /**
@@ -212,21 +228,23 @@ record DiskEvidence(
   }
 
   /**
-   * Members that have missed some starts can belong to two. A witness in one excludes the other.
+   * Members that have missed some starts can belong to two. A witness in one excludes the other,
+   * and so does a disk that has never run in a partial copy of the group.
    */
   private List<List<ReplicaStatus>> listTrustedMajorities() {
-    List<IncarnationHandshake.State> witnesses =
-        listConsistentMajorities(this::isTrusted).stream()
-            .flatMap(List::stream)
-            .filter(ReplicaStatus::isWitness)
-            .map(ReplicaStatus::registration)
-            .toList();
+    List<ReplicaStatus> candidates =
+        listConsistentMajorities(this::isTrusted).stream().flatMap(List::stream).toList();
     return listConsistentMajorities(
         member ->
             isTrusted(member)
                 && (member.isWitness()
-                    || witnesses.stream()
-                        .noneMatch(witness -> witness.knowsSuccessorOf(member.registration()))));
+                    || candidates.stream().noneMatch(other -> provesOutdated(other, member))));
+  }
+
+  private static boolean provesOutdated(ReplicaStatus other, ReplicaStatus member) {
+    return other.registration().knowsSuccessorOf(member.registration())
+        && (other.isWitness()
+            || (other.original() && member.registration().knowsDataOf(other.registration())));
   }
 
   private boolean isTrusted(ReplicaStatus member) {

@@ -76,6 +76,10 @@ final class RecoveryGate {
   private @Nullable LogTail logTail;
   private boolean quarantined;
   private boolean hasProof;
+
+  /** Whether the data is {@linkplain DataDirectory#isOriginal original}, and has its proof. */
+  private final boolean continuesOriginal;
+
   private DiskEvidence.Verdict lastVerdict = DiskEvidence.Verdict.UNDECIDED;
   private volatile boolean recovered;
   private long tickCount;
@@ -134,6 +138,7 @@ final class RecoveryGate {
     hasProof =
         syncRecord == SyncRecord.Comparison.CONSISTENT
             && storage.getFindingAtStart() == DiskProof.Finding.PROVEN;
+    continuesOriginal = hasProof && directory.isOriginal();
     registration =
         new IncarnationHandshake(
             localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
@@ -454,7 +459,8 @@ final class RecoveryGate {
     if (registration.getPhase() != previousPhase) {
       requestStatuses();
     } else if (bound != null && !core.get().hasStarted()) {
-      directory.recordJoin();
+      directory.recordJoin(
+          (quorum != null && quorum.size() == peerIds.size()) || (continuesOriginal && isProven()));
       core.get().startInTerm(bound.term(), joinListener);
     }
   }
@@ -515,6 +521,16 @@ final class RecoveryGate {
       return;
     }
     lastVerdict = evidence.decideVerdict();
+    if (lastVerdict == DiskEvidence.Verdict.INCOMPLETE && evidence.predatesGrowth()) {
+      logger.warn(
+          "{} counts as lost until it has caught up, because it is from before a start that the sync record of one of {} shows",
+          directory,
+          listAddedIds());
+      directory.markIncomplete();
+      // The added members take part in the decision, and in the acceptance of a loss.
+      growGroup();
+      return;
+    }
     contestingIds = lastVerdict == DiskEvidence.Verdict.CONFLICTING ? answeringIds : List.of();
     switch (lastVerdict) {
       case CURRENT -> {}
@@ -607,7 +623,9 @@ final class RecoveryGate {
         recovery.isLossAccepted()
             || tickCount < acceptanceEndTick
             || (wasToldToAcceptLoss && !recovered),
-        commits.getIndex());
+        commits.getIndex(),
+        directory.isOriginal(),
+        recordedStartNumber > directory.getStartIds().getStartNumber() ? recordedStartNumber : 0);
   }
 
   /** No peer checks the lineage of an empty log, so it may be that of a replaced process. */

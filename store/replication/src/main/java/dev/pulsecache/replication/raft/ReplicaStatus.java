@@ -25,6 +25,8 @@ import java.util.UUID;
  * @param growing whether {@code members} includes some that the replica does not count yet
  * @param acceptsLoss whether an operator has told the replica to accept a loss
  * @param committedIndex an index that the replica has recorded as committed outside its disk, or 0
+ * @param original see {@link dev.pulsecache.replication.disk.DataDirectory#isOriginal}
+ * @param lostStartNumber the start number of its sync record if its disk has an earlier one, or 0
  */
 record ReplicaStatus(
     int term,
@@ -41,7 +43,9 @@ record ReplicaStatus(
     boolean proven,
     boolean growing,
     boolean acceptsLoss,
-    long committedIndex) {
+    long committedIndex,
+    boolean original,
+    long lostStartNumber) {
   /** Whether the replica would create the group if no member had data. */
   enum Creation {
     REFUSED,
@@ -69,6 +73,7 @@ record ReplicaStatus(
     // Nor does version 5 these.
     FieldCodec.writeBytes(output, Objects.toString(registration.joinedId(), "").getBytes(UTF_8));
     output.writeBoolean(acceptsLoss).writeLong(committedIndex);
+    output.writeBoolean(original).writeLong(lostStartNumber);
   }
 
   static ReplicaStatus decode(String senderId, ByteBuf input) {
@@ -104,6 +109,8 @@ record ReplicaStatus(
         growing,
         // A replica of an earlier version accepts a loss by marking its disk as complete.
         input.isReadable() ? input.readBoolean() : complete,
+        input.isReadable() ? input.readLong() : 0,
+        input.isReadable() && input.readBoolean(),
         input.isReadable() ? input.readLong() : 0);
   }
 

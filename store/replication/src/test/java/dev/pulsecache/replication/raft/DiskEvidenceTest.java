@@ -152,9 +152,6 @@ class DiskEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The disks equal those of a current majority beside one disk of a partial clone",
-      withExceptions = AssertionError.class)
   void oneOldDiskBesideALaggingOneNeedsNoOperatorAfterAReboot() {
     var shard =
         new ModelShard(
@@ -162,6 +159,23 @@ class DiskEvidenceTest {
             Stream.of(Origin.OLD_START, Origin.CURRENT, Origin.CURRENT)
                 .map(origin -> new Member(origin, Host.REBOOTED, /* isSilent= */ false))
                 .toList());
+
+    shard.runRounds(shard.replicas);
+
+    assertThat(shard.replicas).allMatch(Replica::isRunning);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The disks equal the only current one beside two from before a restore",
+      withExceptions = AssertionError.class)
+  void diskOfALaterStoreWithoutItsRecordNeedsNoOperator() {
+    var current = new Member(Origin.CURRENT, Host.PROVEN, /* isSilent= */ false);
+    var foreign = new Member(Origin.LATER_STORE, Host.RECORD_MISSING, /* isSilent= */ false);
+    var shard =
+        new ModelShard(
+            new ModelTimeline(Size.THREE, /* hasRestarts= */ false, /* laggingCount= */ 0),
+            List.of(current, current, foreign));
 
     shard.runRounds(shard.replicas);
 
@@ -220,8 +234,6 @@ class DiskEvidenceTest {
             .filter(DiskEvidenceTest::isCurrent)
             .map(Member::host)
             .toList();
-    boolean hasWitness =
-        upToDateHosts.contains(Host.RUNNING) || upToDateHosts.contains(Host.PROVEN);
     return members.stream().filter(member -> member.host() == Host.RUNNING).count()
             <= voterCount / 2
         && members.stream()
@@ -233,8 +245,7 @@ class DiskEvidenceTest {
                         isTrusted || !Set.copyOf(upToDateHosts).equals(Set.of(Host.RUNNING));
                     case LATER_STORE, EARLIER_CLONE, LATER_CLONE ->
                         !upToDateHosts.contains(Host.RUNNING);
-                    case OLD_START -> isTrusted && !hasWitness && timeline.laggingCount > 0;
-                    case CURRENT, EMPTY, OLD_LOG, EARLIER_STORE -> false;
+                    case CURRENT, EMPTY, OLD_START, OLD_LOG, EARLIER_STORE -> false;
                   };
                 });
   }

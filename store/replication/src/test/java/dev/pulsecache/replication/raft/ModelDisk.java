@@ -18,6 +18,7 @@ final class ModelDisk {
   List<String> writes = List.of();
   LogPosition lastEntry = new LogPosition(0, 0);
   int memberCount;
+  boolean isOriginal = true;
 
   ModelDisk(String id, int memberCount) {
     this.id = id;
@@ -29,6 +30,7 @@ final class ModelDisk {
     copy.localIds.addAll(localIds);
     copy.peerIds.putAll(peerIds);
     copy.copyLog(this);
+    copy.isOriginal = isOriginal;
     return copy;
   }
 

@@ -80,7 +80,9 @@ final class ModelShard {
               isRunning() || (member.host == Host.PROVEN && isComplete),
               disk.memberCount < replicas.size(),
               /* acceptsLoss= */ false,
-              /* committedIndex= */ 0);
+              /* committedIndex= */ 0,
+              disk.isOriginal,
+              /* lostStartNumber= */ 0);
     }
 
     private void runRound(List<Replica> reachable) {

@@ -104,6 +104,7 @@ final class ModelTimeline {
             .toList();
     for (ModelDisk disk : cloneMajority) {
       disk.registerStart(time + 1, cloneMajority);
+      disk.isOriginal = false;
       disk.appendWrite("foreign", FOREIGN_TERM);
     }
     List<ModelDisk> selection = new ArrayList<>();

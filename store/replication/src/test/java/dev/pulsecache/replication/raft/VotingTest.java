@@ -271,7 +271,9 @@ class VotingTest {
                   /* proven= */ true,
                   /* growing= */ false,
                   /* acceptsLoss= */ false,
-                  /* committedIndex= */ 0)));
+                  /* committedIndex= */ 0,
+                  /* original= */ false,
+                  /* lostStartNumber= */ 0)));
     }
 
     private void grantVote(int candidateTerm) {
