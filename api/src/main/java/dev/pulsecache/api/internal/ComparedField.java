@@ -121,7 +121,7 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
     return false;
   }
 
-  private static boolean isAccessor(AnnotatedMethod method, Field field) {
+  static boolean isAccessor(AnnotatedMethod method, Field field) {
     if (field.getDeclaringClass().isRecord()) {
       return method.getName().equals(field.getName());
     }

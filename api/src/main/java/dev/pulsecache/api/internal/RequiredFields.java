@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -19,6 +21,7 @@ import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.SettableBeanProperty;
@@ -34,8 +37,8 @@ import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Refuses a request that lacks a field or setter's value, unless its type is optional, or that has
- * a value under two aliases. Jackson enforces required properties only for the parameters of
- * creators.
+ * a value under two aliases or for {@link UnsettableFields}. Jackson enforces required properties
+ * only for the parameters of creators.
  */
 final class RequiredFields extends ValueDeserializerModifier {
   /** {@code names} are the name of a property and then its aliases. */
@@ -60,7 +63,12 @@ final class RequiredFields extends ValueDeserializerModifier {
                 properties.add(new Property(names, isRequired.test(property)));
               }
             });
-    return properties.isEmpty() ? deserializer : new CheckingDeserializer(bean, properties);
+    Map<String, String> unsettableNames =
+        UnsettableFields.listNames(description.get(), bean).stream()
+            .collect(Collectors.toMap(name -> name, name -> name));
+    return properties.isEmpty() && unsettableNames.isEmpty()
+        ? deserializer
+        : new CheckingDeserializer(bean, properties, unsettableNames);
   }
 
   /** An empty string decodes as null for most scalar types. */
@@ -117,14 +125,21 @@ final class RequiredFields extends ValueDeserializerModifier {
   private static final class CheckingDeserializer extends DelegatingDeserializer {
     private final List<Property> properties;
 
-    CheckingDeserializer(ValueDeserializer<?> delegate, List<Property> properties) {
+    /** The keys have the prefixes of {@link JsonUnwrapped}, and the values do not. */
+    private final Map<String, String> unsettableNames;
+
+    CheckingDeserializer(
+        ValueDeserializer<?> delegate,
+        List<Property> properties,
+        Map<String, String> unsettableNames) {
       super(delegate);
+      this.unsettableNames = unsettableNames;
       this.properties = properties;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new CheckingDeserializer(delegate, properties);
+      return new CheckingDeserializer(delegate, properties, unsettableNames);
     }
 
     @Override
@@ -138,7 +153,11 @@ final class RequiredFields extends ValueDeserializerModifier {
                       new Property(
                           property.names().stream().map(transformer::transform).toList(),
                           property.isRequired()))
-              .toList());
+              .toList(),
+          unsettableNames.entrySet().stream()
+              .collect(
+                  Collectors.toMap(
+                      entry -> transformer.transform(entry.getKey()), Map.Entry::getValue)));
     }
 
     @Override
@@ -153,9 +172,16 @@ final class RequiredFields extends ValueDeserializerModifier {
         // A name in another case is an unknown field, unless the class accepts it.
         Set<String> presentNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         List<String> sentNames = new ArrayList<>();
+        Map<String, JsonNode> unsettableValues = new HashMap<>();
         buffer.writeStartObject();
         for (; token == JsonToken.PROPERTY_NAME; token = parser.nextToken()) {
           String name = parser.currentName();
+          String unsettableName = unsettableNames.get(name);
+          if (unsettableName != null) {
+            parser.nextToken();
+            unsettableValues.put(unsettableName, context.readTree(parser));
+            continue;
+          }
           buffer.copyCurrentStructure(parser);
           if (!parser.hasToken(JsonToken.VALUE_NULL)) {
             presentNames.add(name);
@@ -176,7 +202,11 @@ final class RequiredFields extends ValueDeserializerModifier {
           }
         }
         try (JsonParser copy = buffer.asParserOnFirstToken(context)) {
-          return super.deserialize(copy, context);
+          Object decoded = super.deserialize(copy, context);
+          if (!unsettableValues.isEmpty()) {
+            UnsettableFields.checkValues(unsettableValues, decoded, parser);
+          }
+          return decoded;
         }
       }
     }

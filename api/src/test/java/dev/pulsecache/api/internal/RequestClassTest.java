@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.pulsecache.api.Codec;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TimeZone;
 import java.util.stream.Stream;
@@ -105,8 +107,50 @@ class RequestClassTest {
 
   record Line(@JsonAlias("qty") int quantity, @Nullable BigDecimal price) {}
 
+  static class GeneratedCart {
+    private final List<String> items = new ArrayList<>();
+    private final boolean isGift = false;
+    private final double weight = 2;
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    private final int id = 1;
+
+    public List<String> getItems() {
+      return items;
+    }
+
+    public boolean isGift() {
+      return isGift;
+    }
+
+    public double getWeight() {
+      return weight;
+    }
+
+    public int getId() {
+      return id;
+    }
+
+    public int getItemCount() {
+      return items.size();
+    }
+  }
+
+  static class UnwrappedCart {
+    @JsonUnwrapped(prefix = "cart_")
+    public GeneratedCart cart;
+  }
+
   static Stream<Arguments> listValidAndInvalidBodies() {
     return Stream.of(
+        Arguments.of(
+            GeneratedCart.class,
+            "items",
+            "{'items':[],'itemCount':7,'id':7}",
+            "{'items':['milk']}"),
+        Arguments.of(GeneratedCart.class, "gift", "{'gift':false}", "{'gift':true}"),
+        Arguments.of(GeneratedCart.class, "weight", "{'weight':2}", "{'weight':null}"),
+        Arguments.of(UnwrappedCart.class, "items", "{'cart_items':[]}", "{'cart_items':['milk']}"),
         Arguments.of(Price.class, "price", "{'price':'2','discount':''}", "{'price':''}"),
         Arguments.of(Zone.class, "zone", "{'zone':'Europe/Berlin'}", "{'zone':'Europe/Berlinn'}"),
         Arguments.of(Zone.class, "zone", "{'zone':'GMT'}", "{'zone':'+02:00'}"),

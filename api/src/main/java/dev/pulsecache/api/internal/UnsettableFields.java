@@ -1,0 +1,61 @@
+package dev.pulsecache.api.internal;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+
+/**
+ * Fields that are encoded, but that no setter or creator assigns, such as a final list with only a
+ * getter. Jackson drops a request's value for them, so it must be the value that the object has.
+ */
+final class UnsettableFields {
+  private UnsettableFields() {}
+
+  /** Omits those that an annotation declares as read-only or derived. */
+  static Set<String> listNames(BeanDescription description, BeanDeserializerBase deserializer) {
+    List<ComparedField> fields = ComparedField.listFields(description.getBeanClass());
+    return JacksonInternals.describeEncoding(description.getType()).findProperties().stream()
+        .filter(property -> deserializer.findProperty(property.getFullName()) == null)
+        .filter(property -> !description.getIgnoredPropertyNames().contains(property.getName()))
+        .filter(property -> fields.stream().anyMatch(field -> isEncodedBy(field, property)))
+        .map(BeanPropertyDefinition::getName)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Throws unless {@code decoded} encodes each of {@code sentValues} under its name. */
+  static void checkValues(Map<String, JsonNode> sentValues, Object decoded, JsonParser parser) {
+    JsonNode encoded =
+        CanonicalJson.MAPPER.readTree(CanonicalJson.MAPPER.writeValueAsBytes(decoded));
+    sentValues.forEach(
+        (name, sent) -> {
+          JsonNode actual = encoded.get(name);
+          if (actual == null
+              ? !sent.isNull()
+              : !sent.equals(UnsettableFields::compareScalars, actual)) {
+            throw new StreamReadException(
+                parser,
+                "field '%s' has no setter or constructor parameter, so its value would be lost"
+                    .formatted(name));
+          }
+        });
+  }
+
+  private static boolean isEncodedBy(ComparedField field, BeanPropertyDefinition property) {
+    return field.jsonName().equals(property.getName())
+        || (property.hasGetter() && ComparedField.isAccessor(property.getGetter(), field.field()));
+  }
+
+  /** JavaScript sends 2.0 as 2. */
+  private static int compareScalars(JsonNode left, JsonNode right) {
+    return left.isNumber() && right.isNumber()
+        ? left.decimalValue().compareTo(right.decimalValue())
+        : left.equals(right) ? 0 : 1;
+  }
+}
