@@ -5,4 +5,6 @@
 - **Cause:** Requests were decoded inline on the event loop, and large bodies on the JDK's few carrier threads, with no deadline.
 - **Fix:** `RequestDecoder` runs the decoding as a preemptible task, and on four threads of its endpoint while one overruns or the body is large. It answers 503 after `request_timeout`.
 - **Test:** `RequestDecoderTest`.
-- **Cost:** Every request, hits too, passes the loop's queue of preemptible tasks. Five inputs that never finish stop their endpoint until a restart. Speed was not measured.
+- **Cost:** Every request, hits too, passes the loop's queue of preemptible tasks. Five different inputs that never finish stop their endpoint until a restart. Speed was not measured.
+- **Later:** One such request and its client's four retries were enough for that. A request that equals one whose decoding has timed out and still runs now gets 503 at once (`retriesOfAStuckRequestDoNotStopItsEndpoint`).
+  Replacing the stuck threads was rejected: Java cannot stop them, so each would keep a core busy, and the whole process would fail instead of one endpoint.

@@ -4,8 +4,11 @@ import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.transport.PreemptibleTask;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -18,13 +21,19 @@ import org.jspecify.annotations.Nullable;
  * Decodes the requests of one endpoint. That runs the application's constructors and codecs on a
  * client's input, so it may take any time. It borrows the event loop's thread as a handler does.
  * While such a run overruns, and for large bodies, it uses a few threads of this endpoint instead,
- * so that input that never finishes stops only this endpoint. Thread-safe.
+ * so that input that never finishes stops only this endpoint. Its retries take no further thread.
+ * Thread-safe.
  */
 final class RequestDecoder {
   /** A larger request body would take milliseconds to decode. */
   static final int MAX_INLINE_BODY_BYTES = 64 << 10;
 
   private static final int MAX_WORKER_COUNT = 4;
+
+  private record Input(String uri, ByteBuffer body) {}
+
+  /** The inputs whose decoding has timed out and still runs. Each holds a thread. */
+  private final Set<Input> stuckInputs = ConcurrentHashMap.newKeySet();
 
   private final AtomicInteger preemptedCount = new AtomicInteger();
   private final ThreadPoolExecutor workers;
@@ -80,6 +89,10 @@ final class RequestDecoder {
 
     @Override
     public @Nullable Runnable prepareRun() {
+      if (!stuckInputs.isEmpty() && stuckInputs.contains(createInput())) {
+        onFailure.accept(new ProblemException(503, "An equal request is still being decoded"));
+        return null;
+      }
       if (exchange.getRequestBody().length <= MAX_INLINE_BODY_BYTES && preemptedCount.get() == 0) {
         return this;
       }
@@ -115,11 +128,17 @@ final class RequestDecoder {
               .completeOnTimeout(result.handle((_, _) -> true), false, timeout.toNanos())
               .thenAccept(
                   isDone -> {
-                    if (!isDone) {
-                      workers.remove(this);
+                    if (!isDone && !workers.remove(this)) {
+                      Input input = createInput();
+                      stuckInputs.add(input);
+                      var _ = result.whenComplete((_, _) -> stuckInputs.remove(input));
                     }
                     exchange.runOnLoop(isDone ? this::finishRun : this::reportTimeout);
                   });
+    }
+
+    private Input createInput() {
+      return new Input(exchange.getRequest().uri(), ByteBuffer.wrap(exchange.getRequestBody()));
     }
 
     private void reportTimeout() {

@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RequestDecoderTest {
@@ -31,6 +32,54 @@ class RequestDecoderTest {
         started.countDown();
         released.join();
       }
+    }
+  }
+
+  /** A request with a positive value is decoded only once {@link #released} is complete. */
+  record StuckRequest(int value) {
+    static volatile CompletableFuture<Void> released = new CompletableFuture<>();
+
+    StuckRequest {
+      if (value > 0) {
+        released.join();
+      }
+    }
+  }
+
+  @Test
+  void retriesOfAStuckRequestDoNotStopItsEndpoint() throws Exception {
+    assertThat(getStatusAfterStuckRequests(List.of(1, 1, 1, 1, 1, 1), 100)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A thread cannot be stopped, and an endpoint has only five for decoding",
+      withExceptions = AssertionError.class)
+  void differentStuckRequestsDoNotStopTheirEndpoint() throws Exception {
+    assertThat(getStatusAfterStuckRequests(List.of(1, 2, 3, 4, 5, 6), 2)).isEqualTo(200);
+  }
+
+  /** Returns the last status of an ordinary request, which is repeated while it fails. */
+  private static int getStatusAfterStuckRequests(List<Integer> values, int maxAttemptCount)
+      throws Exception {
+    StuckRequest.released = new CompletableFuture<>();
+    var endpoint = ReadEndpoint.of("shop.get", StuckRequest.class, Integer.class);
+    try (var shop =
+            new GatewayProcess(
+                "request_timeout: 200ms", registry -> registry.addRead(endpoint, (_, _) -> 0));
+        var client = new RawHttpClient(shop.gateway.getAddress())) {
+      for (int value : values) {
+        client.sendText(formatRequest("GET /shop/get?value=" + value));
+        client.readResponse();
+      }
+      int status = 0;
+      for (int index = 0; index < maxAttemptCount && status != 200; index++) {
+        client.sendText(formatRequest("GET /shop/get?value=0"));
+        status = client.readResponse().getStatusCode();
+      }
+      return status;
+    } finally {
+      StuckRequest.released.complete(null);
     }
   }
 
