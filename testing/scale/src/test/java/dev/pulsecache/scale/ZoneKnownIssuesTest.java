@@ -69,8 +69,49 @@ class ZoneKnownIssuesTest {
     assertThat(report.required("read_p99_ms").asDouble()).isLessThan(100);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Calls and leases depend on a slow zone until their peers have judged it",
+      withExceptions = AssertionError.class)
+  void readsAreFastOneSecondAfterAZoneHasBecomeSlow() throws IOException {
+    JsonNode report =
+        runSimulation(
+            "faults: [{at_s: 8, duration_s: 4, action: delay, delay_ms: 300, target: {type: zone, index: 1}}]");
+
+    assertThat(report.requiredAt("/timeline/9/read_p99_ms").asDouble()).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Followers cannot tell a stall of their leader's host from its failure",
+      withExceptions = AssertionError.class)
+  void shortStallOfALeaderSuspendsNoResult() throws IOException {
+    JsonNode report =
+        runSimulation(
+            "faults: [{at_s: 8, duration_s: 0.7, action: pause, target: {type: row_leader, table: level, key: [0]}}]");
+
+    assertThat(report.required("suspended_result_count").asInt()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limits overshoot, and a host's packet queue ranks neither leases nor writes",
+      withExceptions = AssertionError.class)
+  void surgeBeyondThePacketLimitLeavesLeasesAndWritesOnTime() throws IOException {
+    String surge = OVERLAY.replace("[3600, 300]", "[8, 300], [8.1, 2400], [3600, 2400]");
+
+    JsonNode report = runOverlay(surge + "faults: []", "--packet-rate=600");
+
+    assertThat(report.requiredAt("/timeline/10/late_link_count").asInt()).isZero();
+    assertThat(report.required("write_p99_ms").asDouble()).isLessThan(1000);
+  }
+
   private JsonNode runSimulation(String faults, String... options) throws IOException {
-    Path overlay = Files.writeString(directory.resolve("overlay.yaml"), OVERLAY + faults);
+    return runOverlay(OVERLAY + faults, options);
+  }
+
+  private JsonNode runOverlay(String overlayText, String... options) throws IOException {
+    Path overlay = Files.writeString(directory.resolve("overlay.yaml"), overlayText);
     try {
       return ScaleCommandTest.runCommand(
           directory,

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gateways in simulated time, in front of one server that reports its queue. */
 class CriticalityTest {
@@ -134,6 +135,32 @@ class CriticalityTest {
       assertThat(reads.openCount).isLessThan(8000);
       assertThat(writes.refusalCount + checkouts.refusalCount).isZero();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Requests wait, each with its connection, until their endpoint counts as congested",
+      withExceptions = AssertionError.class)
+  void steepSurgeFitsIntoAProxyWith4096Connections() {
+    offerMix(0.7, 3000);
+
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs += 100) {
+      offerMix(4, 100);
+
+      assertThat(reads.openCount).isLessThan(4096);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limits rise until the first late requests report a queue",
+      withExceptions = AssertionError.class)
+  void readsStayFastInTheFirstSecondOfASurge() {
+    offerMix(0.7, 3000);
+
+    offerMix(4, 1000);
+
+    assertThat(reads.getP99Ms()).isLessThan(100);
   }
 
   @Test

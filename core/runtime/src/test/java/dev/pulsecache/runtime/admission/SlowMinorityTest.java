@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of 45 gateways in simulated time, whose requests call random shards of 20 in parallel. */
 class SlowMinorityTest {
@@ -41,6 +42,11 @@ class SlowMinorityTest {
   private long localDelayMs;
   private long shardFreeNs;
   private int refusalCount;
+
+  /** Whether a tenth of the requests never call shard 0. */
+  private boolean hasUnaffectedRequests;
+
+  private int unaffectedRefusalCount;
 
   @BeforeEach
   void learnUsualLatency() {
@@ -142,6 +148,33 @@ class SlowMinorityTest {
     assertThat((shardFreeNs - clock.nowNs) / MILLISECOND_NS).isLessThan(500);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A limit belongs to an endpoint, whichever hosts a request needs",
+      withExceptions = AssertionError.class)
+  void refusesNoRequestThatAvoidsTheSaturatedShard() {
+    shards = shard -> shard == 0 ? enterQueue(2 * MILLISECOND_NS) : TIMELY;
+    hasUnaffectedRequests = true;
+
+    offerLoad(15_000);
+
+    assertThat(unaffectedRefusalCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "In a surge, the notices of a few slow hosts count as overload",
+      withExceptions = AssertionError.class)
+  void refusesNothingInASurgeWithWhichTheSlowShardsKeepUp() {
+    shards = shard -> shard < 6 ? new Response(400, CongestionSource.QUEUE) : TIMELY;
+    offerLoad(6000);
+    requestsPerStep = 2;
+
+    offerLoad(6000);
+
+    assertThat(refusalCount).isZero();
+  }
+
   private Response enterQueue(long serviceNs) {
     shardFreeNs = Math.max(shardFreeNs, clock.nowNs) + serviceNs;
     long waitMs = (shardFreeNs - clock.nowNs) / MILLISECOND_NS;
@@ -168,13 +201,15 @@ class SlowMinorityTest {
   }
 
   private final class Request implements AdmissionController.Request {
+    private final boolean avoidsFirstShard = hasUnaffectedRequests && random.nextInt(10) == 0;
+
     @Override
     public void startWork(Permit permit) {
       permit.recordLocalDelay(localDelayMs * MILLISECOND_NS);
       long latencyMs = 0;
       for (int index = 0; index < callCount; index++) {
         share.recordCall(clock.nowNs);
-        int shard = random.nextInt(calledShardCount);
+        int shard = avoidsFirstShard ? 1 : random.nextInt(calledShardCount);
         Response response = shards.apply(shard);
         if (response.sourceId != NO_NOTICE) {
           scheduleTask(2, () -> forwardNotice(permit, shard, response.sourceId));
@@ -187,6 +222,7 @@ class SlowMinorityTest {
     @Override
     public void refuseWork() {
       refusalCount++;
+      unaffectedRefusalCount += avoidsFirstShard ? 1 : 0;
     }
 
     private void forwardNotice(Permit permit, int shard, int sourceId) {

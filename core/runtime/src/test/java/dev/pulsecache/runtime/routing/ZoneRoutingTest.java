@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneRoutingTest {
   private static final int KEY_COUNT = 10_000;
@@ -113,6 +114,19 @@ class ZoneRoutingTest {
     var location =
         CallerLocation.estimateCallShare(
             "a", Arrays.asList(ownZones.split(" ")), Arrays.asList("a", "a", "b", "c"));
+
+    List<Integer> owners = listOwners(Arrays.asList("a", "b", "b", "c"), location, _ -> true);
+
+    assertThat((double) Collections.frequency(owners, 0) / KEY_COUNT).isCloseTo(0.75, within(0.02));
+  }
+
+  /** The gateways are in the zones a, a, b and c, but this caller cannot list them. */
+  @Test
+  @ExpectedToFail(
+      value = "An inner caller knows the zones of listed gateways only",
+      withExceptions = AssertionError.class)
+  void zoneWithAnExtraDiscoveredGatewayKeepsOnlyTheKeysForWhichItHasInstances() {
+    var location = CallerLocation.estimateCallShare("a", Arrays.asList("a", "b", "c"), List.of());
 
     List<Integer> owners = listOwners(Arrays.asList("a", "b", "b", "c"), location, _ -> true);
 
