@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.CachedResponse;
 import dev.pulsecache.protocol.manager.Diagnostics;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,7 @@ class ManagerFailureTest {
 
   @Test
   void instanceStopsServingWhenItsManagerThrows() {
+    cluster.setField("lease", Map.of("duration", "2s"));
     cluster.addRead(LEAF, (_, value) -> value);
     cluster.addRead(MIDDLE, (context, value) -> context.call(LEAF, value));
     cluster.addRead(FRONT, (context, value) -> context.call(MIDDLE, value));
@@ -41,11 +43,11 @@ class ManagerFailureTest {
         .withThrowableThat()
         .withMessageContaining("injected");
     assertThat(middle.isReady()).isFalse();
-    // The front's own result may hit until its lease ends (R26), for which the leaf still waits.
-    ServiceNode front = cluster.getNode("front-0");
-    TestCluster.waitUntil(() -> front.getStats().join().suspendedResultCount() == 1);
-    front.clearCache(_ -> true).join();
-    assertThat(cluster.getStatus(FRONT, 1)).isEqualTo(Status.UNAVAILABLE);
-    assertThat(cluster.getNode("leaf-0").getStats().join().revokingResultCount()).isOne();
+    // The front's own result may hit until its lease ends (R26), so the leaf must wait that long.
+    ServiceNode leaf = cluster.getNode("leaf-0");
+    TestCluster.waitUntil(() -> leaf.getStats().join().revokingResultCount() == 0);
+    assertThat(cluster.getStatus(FRONT, 1)).isNotEqualTo(Status.OK);
+    assertThat(leaf.getStats().join().timedOutGrantCount()).isPositive();
+    TestCluster.waitUntil(() -> cluster.getStatus(FRONT, 1) == Status.UNAVAILABLE);
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,11 +22,7 @@ class SimulationTest {
 
     assertThat(exits.failuresBySeed).as("--scenario default_lease_faults").isEmpty();
     assertThat(faults.failuresBySeed).as("--scenario faults").isEmpty();
-    Map<Long, String> outageFailuresBySeed = outages.failuresBySeed;
-    assertThat(outageFailuresBySeed.remove(SimulationKnownIssuesTest.LATE_RESULT_SEED))
-        .as("the known issue")
-        .endsWith(SimulationKnownIssuesTest.LATE_RESULT_MESSAGE);
-    assertThat(outageFailuresBySeed).as("--scenario outages").isEmpty();
+    assertThat(outages.failuresBySeed).as("--scenario outages").isEmpty();
     assertThat(Coverage.getCounters())
         .allMatch(
             counter ->
@@ -59,13 +54,23 @@ class SimulationTest {
     "OUTAGES, 1311",
     "OUTAGES, 1397",
     "OUTAGES, 1596",
+    "OUTAGES, 1976",
     "OUTAGES, 2016",
+    "OUTAGES, 2511",
     "OUTAGES, 2655",
     "OUTAGES, 3397",
+    "OUTAGES, 9339",
     "OUTAGES, 28938",
     "OUTAGES, 51679",
     "OUTAGES, 417856",
-    "LONG_LEASE_OUTAGES, 8694"
+    "LONG_LEASE_OUTAGES, 448",
+    "LONG_LEASE_OUTAGES, 8694",
+    "DEFAULT_LEASE_FAULTS, 8004242",
+    "DEFAULT_LEASE_FAULTS, 8063576",
+    "DEFAULT_LEASE_OUTAGES, 1149",
+    "DEFAULT_LEASE_OUTAGES, 12381",
+    "DEFAULT_LEASE_OUTAGES, 13827",
+    "DEFAULT_LEASE_OUTAGES, 114005"
   })
   void regressionSeedKeepsEveryInvariant(Scenario scenario, long seed) {
     assertThat(SeedRange.runSeeds(scenario, seed, 1, 1).failuresBySeed).isEmpty();

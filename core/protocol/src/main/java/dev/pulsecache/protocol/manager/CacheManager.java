@@ -343,7 +343,11 @@ public final class CacheManager extends Manager {
         throw new IllegalArgumentException(
             "readSet holds " + entry.getKey() + ", which is no entry");
       } else if (!entry.isValid()) {
-        return UnsavedReason.INVALIDATED;
+        // R26: each read of a call displaces its entry while that is suspended and unservable.
+        CachedResponse successor = holder.entries.find(entry.getKey());
+        return successor != null && successor.isValid() && !successor.isActive()
+            ? UnsavedReason.LEASE_BEHIND
+            : UnsavedReason.INVALIDATED;
       }
       if (!holder.coversLimits(entry, leaseLimitNs, secondaryLimitNs)) {
         return UnsavedReason.LEASE_BEHIND;
@@ -513,6 +517,9 @@ public final class CacheManager extends Manager {
       }
     }
     long localRound = getLocalRound();
+    if (!migrations.isEmpty()) {
+      addProjectedDeadlines(nowNs, localRound);
+    }
     long leaseLimitNs = nowNs + settings.leaseDurationNs();
     long round = Long.MAX_VALUE;
     for (int height = 0; height < Deadlines.HEIGHT_COUNT; height++) {
@@ -527,6 +534,32 @@ public final class CacheManager extends Manager {
     }
     secondaryLimits.raiseLimits(holder.links.values());
     renewalWaiters.notifyWaiters(nowNs);
+  }
+
+  /**
+   * R16: keeps the lease limits within what the successors of closed links can cover (R6). A limit
+   * that no link bounds rises to a whole lease and never falls, so each level of the call graph
+   * would wait in turn until its new link has reached it. See
+   * journal/bugs/late-results-after-a-reset.md.
+   */
+  private void addProjectedDeadlines(long nowNs, long localRound) {
+    long roundStartNs = nowNs - getLocalRoundAgeNs();
+    int unboundedMask = 0;
+    for (int height = 0; height < Deadlines.HEIGHT_COUNT; height++) {
+      unboundedMask |= minDeadlinesNs[height] == Long.MAX_VALUE ? 1 << height : 0;
+    }
+    for (HolderLink link : holder.links.values()) {
+      if (link.awaitsSuccessor()) {
+        for (int mask = link.lease.deadlines.heightMask & unboundedMask;
+            mask != 0;
+            mask &= mask - 1) {
+          int height = Integer.numberOfTrailingZeros(mask);
+          minDeadlinesNs[height] =
+              Math.min(minDeadlinesNs[height], link.lease.projectDeadlineNs(height, roundStartNs));
+          minRounds[height] = Math.min(minRounds[height], localRound);
+        }
+      }
+    }
   }
 
   @Override

@@ -325,6 +325,10 @@ public final class GrantorLink extends ProtocolLink {
     }
   }
 
+  boolean isSilent() {
+    return isSilent && !isClosed;
+  }
+
   boolean isSilentAndLapsed() {
     return isSilent && haveLimitsPassed(manager.grantor.lastTickNs);
   }

@@ -28,6 +28,9 @@ final class HolderLease {
   /** A link is unstable for this long after it has rejoined. */
   private static final double UNSTABLE_FACTOR = 10;
 
+  /** How much shorter than its predecessor's a new link's lease may be without a delay (R6). */
+  private static final double PROJECTION_MARGIN_FACTOR = 0.1;
+
   enum State {
     /** No read has asked for a save, or none since the link was last idle. */
     UNLEASED,
@@ -56,6 +59,10 @@ final class HolderLease {
   final Deadlines deadlines = new Deadlines();
 
   private final CacheManager manager;
+
+  /** Per height, the time that was left of the lease when it was last extended. */
+  private final long[] renewedDurationsNs = new long[Deadlines.HEIGHT_COUNT];
+
   private State state = State.UNLEASED;
   private long stateStartNs;
   private long graceEndNs = Long.MIN_VALUE;
@@ -185,13 +192,32 @@ final class HolderLease {
     }
     // An origin suspends nothing.
     long[] secondaryNs = position == null ? lease.secondaryDeadlinesNs() : lease.deadlinesNs();
+    long nowNs = manager.clock.getMonotonicNs();
     for (int mask = lease.heightMask(), index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
+      // A new clock sample alone moves a deadline by less than the margin.
+      long minDeadlineNs = Math.max(nowNs, deadlines.getNs(height));
+      if (lease.deadlinesNs()[index] > minDeadlineNs + scaleTimeoutNs(PROJECTION_MARGIN_FACTOR)) {
+        renewedDurationsNs[height] = lease.deadlinesNs()[index] - nowNs;
+      }
       deadlines.raise(height, lease.deadlinesNs()[index], lease.rounds()[index]);
       if (secondaryNs != null) {
         deadlines.raiseSecondary(height, secondaryNs[index]);
       }
     }
+  }
+
+  /**
+   * R16: returns a deadline that a successor of this closed link will probably reach in the round
+   * that began at {@code roundStartNs}. It always outlasts that round by the suspension margin.
+   */
+  long projectDeadlineNs(int height, long roundStartNs) {
+    LeaseSettings settings = manager.settings;
+    long minDurationNs =
+        settings.getRenewalTimeoutNs()
+            + (long) (SUSPENSION_MARGIN_FACTOR * settings.linkTimeoutNs());
+    long expectedDurationNs = renewedDurationsNs[height] - scaleTimeoutNs(PROJECTION_MARGIN_FACTOR);
+    return roundStartNs + Math.max(minDurationNs, expectedDurationNs);
   }
 
   /** Returns whether the link is in R5's minimum. */

@@ -112,6 +112,11 @@ public final class HolderLink extends ProtocolLink {
     return suspendedEntryCount > 0;
   }
 
+  /** R16: returns whether this is a closed service link whose suspended entries may still move. */
+  boolean awaitsSuccessor() {
+    return isClosed && hasSuspendedEntries && group.leaderRead == null;
+  }
+
   /** R17: returns whether the entries of the closed link {@code old} may move to this one. */
   boolean canSucceed(HolderLink old) {
     return lease.canSucceed(old.lease) || canSucceedWhileSuspended(old);

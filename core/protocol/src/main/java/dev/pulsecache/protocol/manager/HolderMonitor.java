@@ -32,6 +32,7 @@ final class HolderMonitor {
   private boolean hasCallers;
   private boolean isInOtherZone;
   private boolean isOutlier;
+  private boolean wasZoneImpaired;
 
   HolderMonitor(GrantorLink link) {
     this.link = link;
@@ -132,6 +133,11 @@ final class HolderMonitor {
     if (link.isLeased()) {
       updateOutlier(nowNs);
     }
+    // Only a frame from the holder ends its silence, and another holder may have cleared the zone.
+    if (wasZoneImpaired && !isZoneImpaired() && link.isSilent() && !isPingOutstanding) {
+      sendPing(nowNs);
+    }
+    wasZoneImpaired = isZoneImpaired();
     boolean isAckLate =
         watchedGrantId != NO_GRANT && nowNs - watchStartNs >= FailureDomain.SLOW_ROUND_TRIP_NS;
     if (isAckLate || domain.isSuspect(nowNs) || isZoneImpaired()) {

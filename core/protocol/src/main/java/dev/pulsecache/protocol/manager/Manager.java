@@ -340,7 +340,15 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   }
 
   final long getLocalRound() {
-    return Math.floorDiv(clock.getEpochMs(), Math.max(1, settings.leaseIntervalNs() / 1_000_000));
+    return Math.floorDiv(clock.getEpochMs(), getRoundDurationMs());
+  }
+
+  final long getLocalRoundAgeNs() {
+    return Math.floorMod(clock.getEpochMs(), getRoundDurationMs()) * 1_000_000;
+  }
+
+  private long getRoundDurationMs() {
+    return Math.max(1, settings.leaseIntervalNs() / 1_000_000);
   }
 
   final int allocateLinkId() {

@@ -35,8 +35,11 @@ class ManagerRegressionTest {
     chain.advanceMs(2100);
 
     assertThat(isWriteReady).isTrue();
-    chain.service.save(createKey("page"), Status.OK, new byte[1], readSet);
+    Outcome page = chain.service.save(createKey("page"), Status.OK, new byte[1], readSet);
+    chain.gatewayToService.upstream.respond(TestChain.createRequest(createKey("page")), page);
+    chain.gatewayToService.receiveResponse(createKey("page"));
     for (int tick = 0; tick < 200; tick++) {
+      assertThat(chain.isCachedAtGateway("page")).isFalse();
       assertThat(chain.service.findResult(createKey("page"))).isNull();
       chain.serviceToOrigin.toHolder.isPaused = tick < 100;
       chain.advanceMs(20);

@@ -157,6 +157,23 @@ class SecondaryLeaseTest {
     assertThat(chain.gateway.findResult(VIEW)).isNotNull();
   }
 
+  @Test
+  void invalidatedScanOfALateLeaderReplacesNothing() {
+    suspendViewOfClosedLink();
+    ScriptedLink successor = connectToLeader(2, 200);
+    successor.link.receive(new Frame.Reclaimed(new long[] {Frame.Reclaimed.RESEND}));
+    chain.runUntilIdle();
+    Outcome scan = successor.installEntry("price", 7, 0, "120");
+    saveAtService(createKey("other view"), scan);
+    successor.receiveInvalidation(7);
+    chain.service.runPendingWork(1);
+    assertThat(((CachedResponse) scan).isValid()).isFalse();
+
+    resends.getLast().listener().accept(scan);
+
+    assertThat(chain.service.getStats().migratedEntryCount()).isZero();
+  }
+
   /** The gateway may not have received the suspension, and relies on the old deadline. */
   @Test
   void keysDoNotMoveToALateLeaderWithAnEarlierDeadline() {

@@ -101,6 +101,29 @@ class SlowZoneTest {
   }
 
   @Test
+  void fastAnswerOfOneHolderRestoresTheLeasesOfItsWholeZone() {
+    setDelay(0, HOLDERS_PER_ZONE, SLOW_DELAY_MS);
+    writeForMs(2200);
+    List<DelayedHolder> slowHolders = List.copyOf(holders.subList(0, HOLDERS_PER_ZONE));
+    // The next frame of each holder is then several ticks away.
+    for (int tick = 0;
+        !slowHolders.stream().allMatch(holder -> holder.sentFrames.isEmpty());
+        tick++) {
+      assertThat(tick).isLessThan(500);
+      advanceTick();
+    }
+    assertThat(slowHolders).noneMatch(DelayedHolder::servesHits);
+    setDelay(0, HOLDERS_PER_ZONE, 0);
+
+    slowHolders.getFirst().connection.upstream.monitor.sendPing(chain.clock.nowNs);
+    for (int elapsedMs = 0; elapsedMs < 200; elapsedMs += TICK_MS) {
+      advanceTick();
+    }
+
+    assertThat(slowHolders).allMatch(DelayedHolder::servesHits);
+  }
+
+  @Test
   void slowHostKeepsTheLeasesOfItsZone() {
     setDelay(0, HOLDERS_PER_ZONE - 1, SLOW_DELAY_MS);
     writeForMs(4000);

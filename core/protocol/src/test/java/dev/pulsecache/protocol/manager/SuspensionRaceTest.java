@@ -45,13 +45,39 @@ class SuspensionRaceTest {
   }
 
   @Test
-  void resultOfASuspendedEntryIsSuspended() {
+  void suspendedEntryWithoutASecondaryLeaseIsNotConsumed() {
+    savePage(callee.installEntry("stock", 3, 1, "57"));
     Outcome price = installPrice(callee);
     suspendGrant(callee, PRICE_ID);
 
-    savePage(price);
+    assertThat(savePage(price)).isInstanceOf(Outcome.Unsaved.class);
+  }
 
-    assertThat(isPageActive()).isFalse();
+  @Test
+  void resultOfASuspendedEntryIsSuspended() {
+    withholdSecondaryLeases();
+    Outcome price = installPrice(callee);
+    suspendGrant(callee, PRICE_ID);
+
+    assertThat(savePage(price)).isInstanceOf(CachedResponse.class);
+
+    assertThat(manager.findResult(PAGE)).isNull();
+    resumeGrant(PRICE_ID);
+    assertThat(manager.findResult(PAGE)).isNotNull();
+  }
+
+  /** A migration gives up a call that is answered with {@code INVALIDATED} six times (R16). */
+  @Test
+  void secondReadOfASuspendedCallDoesNotCountAsAnInvalidation() {
+    Outcome firstPrice = installPrice(callee);
+    suspendGrant(callee, PRICE_ID);
+    Outcome secondPrice = callee.installEntry("price", 3, 1, "120");
+    suspendGrant(callee, 3);
+
+    assertThat(savePage(firstPrice, secondPrice))
+        .isInstanceOfSatisfying(
+            Outcome.Unsaved.class,
+            page -> assertThat(page.reason()).isEqualTo(UnsavedReason.LEASE_BEHIND));
   }
 
   @Test
@@ -77,14 +103,15 @@ class SuspensionRaceTest {
 
   @Test
   void resultResumesWithItsLastInput() {
+    withholdSecondaryLeases();
     savePage(installPrice(callee), callee.installEntry("stock", 3, 1, "57"));
     suspendGrant(callee, PRICE_ID);
     suspendGrant(callee, 3);
 
     resumeGrant(PRICE_ID);
-    assertThat(isPageActive()).isFalse();
+    assertThat(manager.findResult(PAGE)).isNull();
     resumeGrant(3);
-    assertThat(isPageActive()).isTrue();
+    assertThat(manager.findResult(PAGE)).isNotNull();
   }
 
   @Test
@@ -137,6 +164,7 @@ class SuspensionRaceTest {
 
   @Test
   void suspensionWaitsForAnEarlierResumption() {
+    withholdSecondaryLeases();
     savePage(installPrice(callee));
     suspendGrant(callee, PRICE_ID);
 
@@ -144,12 +172,13 @@ class SuspensionRaceTest {
     callee.link.receive(new Frame.Suspend(new long[] {PRICE_ID}));
     while (manager.runPendingWork(1)) {}
 
-    assertThat(isPageActive()).isFalse();
+    assertThat(manager.findResult(PAGE)).isNull();
   }
 
   /** The guard of a late link is not suspended, so it can be stale under a lease. */
   @Test
   void resumptionWaitsForAnEarlierInvalidationOfAGuard() {
+    withholdSecondaryLeases();
     savePage(installGuardedPrice());
     suspendGrant(callee, PRICE_ID);
 
@@ -157,7 +186,7 @@ class SuspensionRaceTest {
     callee.link.receive(new Frame.Resume(new long[] {PRICE_ID}));
 
     while (manager.runPendingWork(1)) {
-      assertThat(isPageActive()).isFalse();
+      assertThat(manager.findResult(PAGE)).isNull();
     }
   }
 
@@ -176,19 +205,24 @@ class SuspensionRaceTest {
 
   @Test
   void entryThatIsSuspendedDuringAProbeStaysSuspendedWhenItIsKept() {
+    withholdSecondaryLeases();
     savePage(installPrice(callee));
     probePrice();
     suspendGrant(callee, PRICE_ID);
 
     reruns.getFirst().complete(Status.OK, BODY);
     runUntilIdle();
-    assertThat(isPageActive()).isFalse();
+    assertThat(manager.findResult(PAGE)).isNull();
     resumeGrant(PRICE_ID);
-    assertThat(isPageActive()).isTrue();
+    assertThat(manager.findResult(PAGE)).isNotNull();
   }
 
   @Test
   void supersededResultSuspendsItsGrants() {
+    assertSupersededResultSuspendsItsGrants();
+  }
+
+  private void assertSupersededResultSuspendsItsGrants() {
     grantPage(installPrice(callee));
     probePrice();
     reruns.getFirst().complete(Status.OK, new byte[2]);
@@ -196,6 +230,12 @@ class SuspensionRaceTest {
     suspendGrant(callee, PRICE_ID);
 
     assertSentFrames(Frame.Probe.class, Frame.Suspend.class);
+  }
+
+  @Test
+  void scanSuspendsTheGrantsOfASupersededResult() {
+    manager.preferScans();
+    assertSupersededResultSuspendsItsGrants();
   }
 
   @Test
@@ -215,8 +255,46 @@ class SuspensionRaceTest {
     assertThat(manager.getStats().migratedEntryCount()).isZero();
   }
 
+  /** The height of the new entry first occurs on its link with that entry. */
+  @Test
+  void successorWithAsShortALeaseReplacesAnEntryAtOnce() {
+    var shortLink = new ScriptedLink(manager);
+    shortLink.receiveLease(2000, 1400);
+    savePage(installPrice(shortLink));
+    shortLink.link.onClosed();
+    advanceMs(3300);
+
+    var successor = new ScriptedLink(manager);
+    successor.receiveLease(2000, 1400 - manager.getLocalRoundAgeNs() / 1_000_000);
+    resends.getFirst().listener().accept(installPrice(successor));
+    runUntilIdle();
+
+    assertThat(manager.getStats().migratedEntryCount()).isOne();
+    assertThat(manager.findResult(PAGE)).isNotNull();
+  }
+
+  @Test
+  void closedLinkWithAnExpiringLeaseDoesNotStopUnrelatedHits() {
+    var shortLink = new ScriptedLink(manager);
+    shortLink.receiveLease(2000, 150);
+    savePage(installPrice(shortLink));
+    shortLink.link.onClosed();
+    advanceMs(500);
+    CallKey unrelatedKey = createKey("unrelated");
+    ReadSet readSet = manager.newReadSet();
+    readSet.height = 2;
+    manager.save(unrelatedKey, Status.OK, BODY, readSet);
+
+    for (int tick = 0; tick < 200; tick++) {
+      advanceMs(20);
+      assertThat(manager.findResult(unrelatedKey)).as("at tick %d", tick).isNotNull();
+    }
+    assertThat(manager.getStats().suspendedResultCount()).isOne();
+  }
+
   @Test
   void replacedResultResumesWhenItsSuspendedGuardIsReleased() {
+    withholdSecondaryLeases();
     savePage(installGuardedPrice());
     suspendGrant(callee, GUARD_ID);
     callee.link.onClosed();
@@ -225,7 +303,7 @@ class SuspensionRaceTest {
     resends.getFirst().listener().accept(installPrice(connectToSuccessor()));
     advanceMs(40);
 
-    assertThat(isPageActive()).isTrue();
+    assertThat(manager.findResult(PAGE)).isNotNull();
   }
 
   @Test
@@ -297,10 +375,11 @@ class SuspensionRaceTest {
     assertThat(manager.findResult(PAGE)).isNull();
   }
 
-  /** A suspended page stays servable until the limit that it had before (R26). */
-  private boolean isPageActive() {
-    CachedResponse page = manager.peekResult(PAGE);
-    return page != null && page.isActive();
+  /** Keeps the secondary limits expired (R26), so that no suspended result is servable. */
+  private void withholdSecondaryLeases() {
+    var unleasedLink = new ScriptedLink(manager);
+    unleasedLink.installEntry("unrelated", 1, 0, "");
+    suspendGrant(unleasedLink, 1);
   }
 
   private void suspendRowOfOldLeader() {
