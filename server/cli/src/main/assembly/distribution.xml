@@ -4,6 +4,12 @@
   <formats>
     <format>tar.gz</format>
   </formats>
+  <files>
+    <file>
+      <source>../../server/cli/src/main/assembly/archive-readme.md</source>
+      <destName>README.md</destName>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>${project.build.directory}/lib</directory>
@@ -19,20 +25,28 @@
         <include>create-aot-cache</include>
       </includes>
     </fileSet>
+    <!-- The documentation, and what it links to. .ci/check-packages verifies the links. -->
     <fileSet>
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>*.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>deploy/**</include>
+        <include>examples/**</include>
+        <include>benchmarks/scripts/**</include>
         <include>benchmarks/workloads/**</include>
-        <include>examples/grocery/cluster.yaml</include>
-        <include>examples/grocery/src/**</include>
-        <include>examples/quickstart/**</include>
+        <include>core/determinism/src/main/resources/**</include>
+        <include>testing/promise-check/**</include>
+        <include>testing/simulator/src/test/resources/mutants.txt</include>
+        <include>testing/simulator/src/test/spin/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
         <exclude>**/.pulse/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>
