@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * What clients saw at the start of a fault, while it lasted, and when its targets returned. The end
  * of the traffic shortens each period.
  *
- * @param lostCheckoutSeconds the lost checkouts of the first 20 s, divided by the checkouts offered
- *     per second; null without checkouts
+ * @param lostCheckoutSeconds the lost checkouts of the first 20 s, or until the next fault, divided
+ *     by the checkouts offered per second; null without checkouts
  * @param outage from 10 s after the start until the undoing begins; null if that is earlier
  * @param recovery from then until 30 s after it is complete, or until the next fault; null if the
  *     fault lasted until the traffic ended
@@ -77,12 +78,15 @@ public record FaultCost(
             Math.min(
                 trafficEndS, fault.durationS() > 0 ? exactStartS + fault.durationS() : undoneS);
     int returnEndS =
-        faults.stream()
-            .flatMap(other -> Stream.ofNullable(other.startS()))
-            .filter(otherStartS -> otherStartS > exactStartS && otherStartS >= undoS)
-            .mapToInt(Double::intValue)
-            .reduce(Math.min(trafficEndS, (int) undoneS + RETURN_S), Math::min);
-    int checkoutEndS = Math.min(startS + CHECKOUT_WINDOW_S, trafficEndS);
+        findPeriodEndS(
+            faults,
+            otherStartS -> otherStartS > exactStartS && otherStartS >= undoS,
+            Math.min(trafficEndS, (int) undoneS + RETURN_S));
+    int checkoutEndS =
+        findPeriodEndS(
+            faults.stream().filter(FaultOutcome::injected).toList(),
+            otherStartS -> otherStartS >= startS + 1,
+            Math.min(trafficEndS, startS + CHECKOUT_WINDOW_S));
     RequestStatistics firstRequests = load.getWindow(startS, checkoutEndS);
     return new FaultCost(
         firstRequests.getLostCheckoutSeconds(checkoutEndS - startS),
@@ -90,6 +94,16 @@ public record FaultCost(
         firstRequests.getLostCheckoutCount(),
         Phase.measurePhase(load, startS + FAILOVER_S, undoS),
         Phase.measurePhase(load, undoS, returnEndS));
+  }
+
+  /** Returns the second of the first start that {@code isLater} accepts, or {@code maxEndS}. */
+  private static int findPeriodEndS(
+      List<FaultOutcome> faults, DoublePredicate isLater, int maxEndS) {
+    return faults.stream()
+        .flatMap(fault -> Stream.ofNullable(fault.startS()))
+        .filter(isLater::test)
+        .mapToInt(Double::intValue)
+        .reduce(maxEndS, Math::min);
   }
 
   /** Returns one line for each figure that was measured. */

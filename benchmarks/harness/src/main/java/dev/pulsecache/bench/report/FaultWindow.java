@@ -22,7 +22,8 @@ record FaultWindow(int startS, int endS, @Nullable Integer errorsEndS) {
   /** {@code errorShares} has one value for each second of the traffic. */
   static FaultWindow compute(FaultOutcome fault, List<FaultOutcome> faults, double[] errorShares) {
     int trafficEndS = errorShares.length;
-    int startS = Math.min(trafficEndS, Objects.requireNonNull(fault.startS()).intValue());
+    int faultStartS = Math.min(trafficEndS, Objects.requireNonNull(fault.startS()).intValue());
+    int startS = faultStartS;
     int undoneS = fault.endS() == null ? trafficEndS : (int) Math.ceil(fault.endS());
     int limitS = Math.max(startS + MIN_DURATION_S, undoneS + STABLE_DURATION_S);
     // Requests count in the second in which they were due, and some were in flight at the start.
@@ -32,7 +33,9 @@ record FaultWindow(int startS, int endS, @Nullable Integer errorsEndS) {
     Integer errorsEndS = null;
     int second = startS;
     for (; second < Math.min(limitS, trafficEndS); second++) {
-      if (second > undoneS && !hasErrors(errorShares, second - 1) && startsIn(faults, second)) {
+      if (second >= Math.max(undoneS, faultStartS + 1)
+          && !hasErrors(errorShares, second - 1)
+          && startsIn(faults, second)) {
         break;
       }
       if (hasErrors(errorShares, second)) {

@@ -74,6 +74,23 @@ class FaultCostTest {
     assertThat(cost.recovery()).isEqualTo(new FaultCost.Phase(40, 85, 1.0 / 180, 0.25, 0));
   }
 
+  @Test
+  void chargesALostCheckoutOnlyToTheLatestFault() {
+    for (int second = 0; second < 100; second++) {
+      recordCheckout(second, 1, /* fails= */ second == 11 || second == 20 || second == 21);
+    }
+    var pause = new Fault(10, OptionalDouble.of(3), new Fault.Pause(), new Fault.Zone(0));
+    var crash = new Fault(20, OptionalDouble.of(3), new Fault.Crash(), new Fault.Zone(1));
+    List<FaultOutcome> faults =
+        List.of(
+            FaultOutcome.of(pause, true, List.of("a"), 10.1, 13.2, null),
+            FaultOutcome.of(crash, true, List.of("b"), 20.1, 30.0, null));
+
+    assertThat(faults)
+        .map(fault -> fault.withCost(faults, load, 100).cost().lostCheckoutSeconds())
+        .containsExactly(1.0, 2.0);
+  }
+
   private void recordCheckout(int second, long latencyMs, boolean fails) {
     long dueNs = second * RunClock.SECOND_NS;
     Checkout checkout = load.startCheckout(0, checkoutEntry, dueNs);

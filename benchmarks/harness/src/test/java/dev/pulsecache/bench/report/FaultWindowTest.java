@@ -18,7 +18,8 @@ class FaultWindowTest {
     "never undone,                      , 10, 60, 59, 10, 60, 60",
     "fails requests in flight,        12,  9, 12, 59,  9, 20, 12",
     "still failing at the next fault, 12, 10, 30, 25, 10, 35, 30",
-    "recovered before the next fault, 12, 15, 30, 15, 10, 15,"
+    "recovered before the next fault, 12, 15, 30, 15, 10, 15,",
+    "undone just before the next one, 15, 15, 30, 15, 10, 15,"
   })
   void lastsUntilTheRecovery(
       String description,
