@@ -13,6 +13,7 @@ import dev.pulsecache.http.CacheRoutes.EndpointStates;
 import dev.pulsecache.http.CacheRoutes.ModeChange;
 import dev.pulsecache.runtime.CacheState;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.store.client.ReservedTables;
 import java.time.Duration;
 import java.util.List;
@@ -223,7 +224,9 @@ public final class CacheStateSynchronizer implements AutoCloseable {
   /** Returns whether the row has every change that this instance had before the call. */
   private boolean trySynchronizeRow(boolean mayWrite) {
     try {
-      StoreWriter store = node.createClientContext(null).getStore();
+      HandlerContext context = node.createClientContext(null);
+      context.getScope().markInternal();
+      StoreWriter store = context.getStore();
       while (true) {
         String row = store.get(ROW_KEY).orElse(null);
         CacheChanges stored = decodeRow(row);

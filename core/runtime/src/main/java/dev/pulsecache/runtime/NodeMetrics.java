@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 final class NodeMetrics {
   static final long REFRESH_INTERVAL_NS = 1_000_000_000;
 
+  private static final long STALL_LIMIT_US = 500_000;
+
   private record LazyCounter(LongSupplier value, Runnable registration) {}
 
   private final ServiceNode node;
@@ -45,6 +47,7 @@ final class NodeMetrics {
         .bindTo(registry);
     meters.addGauge("running.handlers", node.dispatcher.getAdmission()::getRunningHandlerCount);
     meters.addGauge("stalled.handlers", node.dispatcher.getAdmission()::getStalledHandlerCount);
+    meters.addCounter("stalled.requests", this::countStalledRequests);
     AdmissionController admission = node.dispatcher.getAdmissionController();
     meters.addGauge("admission.limit", () -> (long) admission.getLimit());
     meters.addGauge("admission.waiting.requests", admission::getWaitingCount);
@@ -109,6 +112,13 @@ final class NodeMetrics {
           }
           return isUsed;
         });
+  }
+
+  /** A scrape reads the buckets at different times, so their difference cannot replace this. */
+  private long countStalledRequests() {
+    return node.getEndpoints().stream()
+        .mapToLong(endpoint -> endpoint.getMissLatencies().getCountAbove(STALL_LIMIT_US))
+        .sum();
   }
 
   private void addModeGauges(HostedEndpoint endpoint) {

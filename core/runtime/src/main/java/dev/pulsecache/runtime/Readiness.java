@@ -7,7 +7,6 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.manager.Outcome;
-import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.health.GatewayReadiness;
 import dev.pulsecache.runtime.health.ReadSampler;
 import dev.pulsecache.runtime.routing.Membership;
@@ -61,13 +60,8 @@ final class Readiness {
 
   private void replayRead(CallKey key, Consumer<Outcome> responder) {
     replayedReadCount++;
-    HostedEndpoint endpoint = requireNonNull(node.findEndpoint(key.getEndpoint()));
-    Outcome hit = node.findHit(endpoint, key);
-    if (hit == null) {
-      node.invoke(endpoint, key, node.getConfig().requestTimeout().toNanos(), null, responder);
-    } else {
-      responder.accept(hit);
-    }
+    node.dispatcher.replayRead(
+        requireNonNull(node.findEndpoint(key.getEndpoint())), key, responder);
   }
 
   /** Thread-safe. */

@@ -157,12 +157,14 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       if (!callee.isRegistered && Failures.isAnswer(newOutcome.status())) {
         scope.caller.registerCallee(callee);
       }
-      callee.counters.recordMiss(newOutcome);
+      if (!scope.isInternal) {
+        callee.counters.recordMiss(newOutcome);
+        if (execution == null) {
+          callee.counters.recordReuse(newOutcome);
+        }
+      }
       if (isSaveOptional) {
         callee.reuseFilter.observeOutcome(newOutcome);
-      }
-      if (execution == null) {
-        callee.counters.recordReuse(newOutcome);
       }
       if (span != null) {
         span.endWithOutcome(newOutcome, kind == RequestKind.WRITE);

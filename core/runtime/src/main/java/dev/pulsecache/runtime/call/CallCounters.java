@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays within this class only.
 public final class CallCounters {
   private final LongAdder hitCount = new LongAdder();
+  private final LongAdder internalHitCount = new LongAdder();
   private final LongAdder savedRunCount = new LongAdder();
   private final LongAdder earlyRefusalCount = new LongAdder();
   private final long[] countsByStatus = new long[Status.values().length];
@@ -27,6 +28,15 @@ public final class CallCounters {
   public void recordHit(@Nullable Outcome hit) {
     hitCount.increment();
     recordReuse(hit);
+  }
+
+  /** Counts a hit of the runtime's own traffic, which shows reuse but is in no metric. */
+  public void recordInternalHit() {
+    internalHitCount.increment();
+  }
+
+  long getHitCountWithInternal() {
+    return hitCount.sum() + internalHitCount.sum();
   }
 
   /** Counts the handler runs that a hit, or a miss that shared another's run, has saved. */

@@ -55,6 +55,7 @@ public final class CallScope {
 
   private final @Nullable HandlerThread handlerThread;
   volatile boolean isClosed;
+  volatile boolean isInternal;
 
   /** Event loop only. */
   private boolean hasUnsavedResponse;
@@ -86,6 +87,11 @@ public final class CallScope {
     if (auditReads != null) {
       readSet.setAnswers(auditReads.firstOutcomes);
     }
+  }
+
+  /** Keeps the later calls out of the metrics, because the application does not make them. */
+  public void markInternal() {
+    isInternal = true;
   }
 
   public RunMemory getMemory() {
@@ -134,7 +140,11 @@ public final class CallScope {
     if (decoded != null) {
       memory.chargeSharedValue(callee.name, decoded);
     }
-    callee.counters.recordHit(hit);
+    if (isInternal) {
+      callee.counters.recordInternalHit();
+    } else {
+      callee.counters.recordHit(hit);
+    }
     TraceSpan span = tracing.startSpan(callee);
     if (span != null) {
       span.endWithHit();

@@ -41,6 +41,11 @@ public final class LatencyHistogram {
     counts[index]++;
   }
 
+  /** Returns the number of durations above {@code limitUs}, which is one of {@link #LIMITS_US}. */
+  public long getCountAbove(long limitUs) {
+    return Arrays.stream(counts, LIMITS_US.indexOf(limitUs) + 1, counts.length).sum();
+  }
+
   /** Returns the count of the buckets up to and including {@code index}. */
   public long getCumulativeCount(int index) {
     return Arrays.stream(counts, 0, index + 1).sum();

@@ -174,7 +174,7 @@ public final class ReuseFilter implements ReuseObserver {
   }
 
   private void finishWindow() {
-    long hitCount = counters.getHitCount() - windowStartHitCount;
+    long hitCount = counters.getHitCountWithInternal() - windowStartHitCount;
     long repeatCount = (long) sampledRepeatCount << SAMPLE_BITS;
     areHitsCommon = hitCount >= COMMON_WINDOW_REUSE_COUNT;
     if (hitCount + repeatCount < MIN_WINDOW_REUSE_COUNT) {

@@ -57,6 +57,11 @@ final class ClientRequest extends IncomingRequest implements AdmissionController
         : RequestCriticality.getRank(criticality);
   }
 
+  @Override
+  boolean isReplay() {
+    return options.isReplay();
+  }
+
   /** A write has its effect without a client. */
   @Override
   public boolean isAbandoned() {

@@ -133,6 +133,18 @@ public final class Dispatcher {
     return hit;
   }
 
+  /** Answers a read that only warms this instance, and that its request metrics omit. */
+  public void replayRead(HostedEndpoint endpoint, CallKey key, Consumer<Outcome> responder) {
+    Outcome hit = findResult(endpoint, key);
+    if (hit == null) {
+      var frame = new Frame.Request(0, RequestKind.READ, key, requestTimeoutNs, null);
+      handleLocalRequest(endpoint, frame, ClientOptions.REPLAY, responder);
+    } else {
+      endpoint.counters.recordInternalHit();
+      responder.accept(hit);
+    }
+  }
+
   private @Nullable Outcome findResult(HostedEndpoint endpoint, CallKey key) {
     Outcome hit = savesResults(endpoint) ? manager.findResult(key) : null;
     if (hit != null && auditor.shouldSample(hit)) {

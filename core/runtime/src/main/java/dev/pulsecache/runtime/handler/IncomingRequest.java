@@ -61,6 +61,11 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
 
   void sendCongestionNotice(int sourceId) {}
 
+  /** See {@link ClientOptions#isReplay}. */
+  boolean isReplay() {
+    return false;
+  }
+
   /** Returns whether the sender can no longer receive the outcome. */
   public boolean isAbandoned() {
     return false;
@@ -151,9 +156,11 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
       if (congestionRelay != null) {
         congestionRelay.request = null;
       }
-      endpoint.recordMiss(outcome, arrivalNs);
-      if (execution == null) {
-        endpoint.counters.recordReuse(outcome);
+      if (!isReplay()) {
+        endpoint.recordMiss(outcome, arrivalNs);
+        if (execution == null) {
+          endpoint.counters.recordReuse(outcome);
+        }
       }
       if (isSaveOptional) {
         endpoint.reuseFilter.observeOutcome(outcome);

@@ -80,7 +80,7 @@ public final class ApplicationBuild {
   }
 
   private long registerBuild() {
-    StoreWriter store = client.createDetachedStore(TIMEOUT_NS);
+    StoreWriter store = client.createInternalStore(TIMEOUT_NS);
     return store.get(key).orElseGet(() -> registerStart(store));
   }
 

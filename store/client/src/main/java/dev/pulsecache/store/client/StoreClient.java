@@ -134,8 +134,22 @@ public final class StoreClient implements NodeStore {
 
   /** Returns an uncached store for work outside a handler. Its calls share one deadline. */
   public StoreWriter createDetachedStore(long timeoutNs) {
-    var policy = CallPolicy.createDetached(clock.getMonotonicNs() + timeoutNs);
-    return createStore(new CallScope(caller, null, policy));
+    return createStore(createDetachedScope(timeoutNs));
+  }
+
+  /**
+   * Like {@link #createDetachedStore}, for calls that are {@linkplain CallScope#markInternal
+   * internal}.
+   */
+  StoreWriter createInternalStore(long timeoutNs) {
+    CallScope scope = createDetachedScope(timeoutNs);
+    scope.markInternal();
+    return createStore(scope);
+  }
+
+  private CallScope createDetachedScope(long timeoutNs) {
+    return new CallScope(
+        caller, null, CallPolicy.createDetached(clock.getMonotonicNs() + timeoutNs));
   }
 
   @Override
