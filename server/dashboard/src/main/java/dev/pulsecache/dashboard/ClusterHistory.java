@@ -30,9 +30,10 @@ final class ClusterHistory {
   /** The name under which the cluster's own series is kept. */
   private static final String CLUSTER = "";
 
-  /** One poll in the charts. */
+  /** One poll in the charts. The components are those of {@link ClusterView.Summary}. */
   record Point(
       long timeMs,
+      long silentCount,
       @Nullable Double rate,
       @Nullable Double errorRate,
       @Nullable Double hitShare,
@@ -171,6 +172,7 @@ final class ClusterHistory {
     points.addLast(
         new Point(
             timeMs,
+            summary.silentCount(),
             traffic.rate(),
             traffic.errorRate(),
             traffic.hitShare(),

@@ -47,7 +47,7 @@ final class ClusterPoller {
     // The replicas of a shard are compared with each other, so their readings must be recent.
     Set<Integer> shardsWithLeader =
         monitors.stream()
-            .filter(monitor -> monitor.getReading().getGauge("store_leader") > 0)
+            .filter(ProcessMonitor::isLeader)
             .map(monitor -> ((ReplicaConfig) monitor.process).shardIndex())
             .collect(Collectors.toSet());
     int cycleLength = getCycleLength();
@@ -64,6 +64,7 @@ final class ClusterPoller {
     CompletableFuture.allOf(scrapes.toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, RESPONSE_WAIT_MS, TimeUnit.MILLISECONDS)
         .join();
+    monitors.forEach(ProcessMonitor::finishPoll);
     writtenKeys.requestSamples(monitors);
     return monitors;
   }

@@ -21,13 +21,14 @@ final class ClusterView {
    *
    * @param savedRunRate handler runs that hits have saved, at every level beneath them
    * @param savedShare of the handler runs that there would be without the cache
-   * @param unreachableCount entry processes that do not answer, whose clients' errors nobody counts
-   * @param stalledCount requests whose handlers have been running for over half a second. The other
-   *     figures count a request only when it ends.
+   * @param silentCount entry processes that do not answer. Nobody counts their clients' requests,
+   *     errors and stalls, so those figures are then lower bounds.
+   * @param stalledCount see {@link ProcessMonitor.Reading#stalledCount}. The other figures count a
+   *     request only when it ends.
    */
   record Summary(
       Traffic traffic,
-      long unreachableCount,
+      long silentCount,
       long stalledCount,
       double savedRunRate,
       @Nullable Double savedShare) {}
@@ -194,12 +195,9 @@ final class ClusterView {
         && (instance.httpAddress() != null || !calledServices.contains(instance.service()));
   }
 
-  private List<ProcessMonitor.Reading> listEntryReadings(List<ProcessMonitor> monitors) {
-    return monitors.stream().filter(this::isEntry).map(ProcessMonitor::getReading).toList();
-  }
-
   private boolean hasUnknownTraffic(List<ProcessMonitor> monitors) {
-    List<ProcessMonitor.Reading> readings = listEntryReadings(monitors);
+    List<ProcessMonitor.Reading> readings =
+        monitors.stream().filter(this::isEntry).map(ProcessMonitor::getReading).toList();
     return !readings.isEmpty() && readings.stream().allMatch(reading -> reading.rates() == null);
   }
 
@@ -210,11 +208,8 @@ final class ClusterView {
     double uncachedRate = savedRate + sums.get("handler_runs_total");
     return new Summary(
         traffic,
-        listEntryReadings(monitors).stream().filter(ProcessMonitor.Reading::isUnreachable).count(),
-        Math.round(
-            monitors.stream()
-                .mapToDouble(monitor -> monitor.getReading().getGauge("stalled_handlers"))
-                .sum()),
+        monitors.stream().filter(this::isEntry).filter(ProcessMonitor::isSilent).count(),
+        monitors.stream().mapToLong(monitor -> monitor.getReading().stalledCount()).sum(),
         savedRate,
         uncachedRate > 0 && traffic.rate() != null ? savedRate / uncachedRate : null);
   }

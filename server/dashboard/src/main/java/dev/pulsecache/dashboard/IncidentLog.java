@@ -23,13 +23,17 @@ final class IncidentLog {
     ZONE_DOWN,
     NO_QUORUM,
     NO_LEADER,
+    LEADER_AWAITED,
     UNREACHABLE,
     NOT_READY,
     AUDIT_FAILED,
     WRITES_WAITED,
     REQUESTS_STALLED,
     REQUESTS_FAILING,
-    LEASE_OVERDUE
+    LEASE_OVERDUE,
+    LEADER_CHANGED,
+    DRAINED,
+    WARMING_UP
   }
 
   /** {@code service} is the one that has the fault, or empty if that is unknown. */
@@ -39,6 +43,7 @@ final class IncidentLog {
 
   private final Map<Condition, Incident> activeIncidents = new HashMap<>();
   private final List<Incident> endedIncidents = new ArrayList<>();
+  private final Map<Integer, ProcessMonitor> lastLeadersByShard = new HashMap<>();
   private long nowMs;
 
   /** Records one poll, and drops the incidents that ended before {@code oldestMs}. */
@@ -90,13 +95,16 @@ final class IncidentLog {
   private void checkProcesses(List<ProcessMonitor> monitors) {
     for (ProcessMonitor monitor : monitors) {
       ProcessMonitor.Reading reading = monitor.getReading();
-      if (reading.isUnreachable()) {
-        recordCondition(Kind.UNREACHABLE, monitor.getService(), monitor.process.id());
-      } else if (reading.getGauge("not_ready") > 0) {
-        recordCondition(Kind.NOT_READY, monitor.getService(), monitor.process.id());
+      String id = monitor.process.id();
+      switch (reading.getHealth()) {
+        case UNREACHABLE -> recordCondition(Kind.UNREACHABLE, monitor.getService(), id);
+        case NOT_READY -> recordCondition(Kind.NOT_READY, monitor.getService(), id);
+        case DRAINED -> recordCondition(Kind.DRAINED, "", id);
+        case WARMING_UP -> recordCondition(Kind.WARMING_UP, "", id);
+        case READY -> {}
       }
       // The fault is that of a callee or of the network, and not of this service.
-      if (reading.getGauge("stalled_handlers") > 0) {
+      if (reading.stalledCount() > 0) {
         recordCondition(Kind.REQUESTS_STALLED, "", monitor.getService());
       }
       if (reading.getGauge("late_links") > 0) {
@@ -106,16 +114,16 @@ final class IncidentLog {
   }
 
   private void checkShards(List<ProcessMonitor> monitors) {
-    Map<Integer, List<ProcessMonitor.Reading>> readingsByShard = new TreeMap<>();
+    Map<Integer, List<ProcessMonitor>> replicasByShard = new TreeMap<>();
     for (ProcessMonitor monitor : monitors) {
       if (monitor.process instanceof ReplicaConfig replica) {
-        readingsByShard
-            .computeIfAbsent(replica.shardIndex(), _ -> new ArrayList<>())
-            .add(monitor.getReading());
+        replicasByShard.computeIfAbsent(replica.shardIndex(), _ -> new ArrayList<>()).add(monitor);
       }
     }
-    readingsByShard.forEach(
-        (shard, readings) -> {
+    replicasByShard.forEach(
+        (shard, replicas) -> {
+          checkLeader(shard, replicas);
+          var readings = replicas.stream().map(ProcessMonitor::getReading).toList();
           if (2 * readings.stream().filter(ProcessMonitor.Reading::isUnreachable).count()
               >= readings.size()) {
             recordCondition(Kind.NO_QUORUM, Figure.STORE, "shard " + shard);
@@ -127,6 +135,32 @@ final class IncidentLog {
             recordCondition(Kind.NO_LEADER, Figure.STORE, "shard " + shard);
           }
         });
+  }
+
+  /** An election is usually over before the next poll, so only a comparison of polls shows it. */
+  private void checkLeader(int shard, List<ProcessMonitor> replicas) {
+    ProcessMonitor previous = lastLeadersByShard.get(shard);
+    if (previous != null && !replicas.contains(previous)) {
+      previous = null;
+    } else if (previous != null && previous.isLeader()) {
+      return;
+    }
+    ProcessMonitor leader =
+        replicas.stream().filter(ProcessMonitor::isLeader).findAny().orElse(null);
+    if (leader != null) {
+      lastLeadersByShard.put(shard, leader);
+    }
+    if (previous == null) {
+      return;
+    }
+    String previousId = previous.process.id();
+    // One late scrape of a replica that may still lead is no incident.
+    if (leader == null ? previous.getReading().isUnreachable() : previous.isSilent()) {
+      recordCondition(Kind.LEADER_AWAITED, Figure.STORE, previousId);
+    }
+    if (leader != null) {
+      recordCondition(Kind.LEADER_CHANGED, "", previousId + " → " + leader.process.id());
+    }
   }
 
   private void checkEndpoints(ClusterFigures figures) {

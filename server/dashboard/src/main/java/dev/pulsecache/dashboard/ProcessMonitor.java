@@ -1,5 +1,7 @@
 package dev.pulsecache.dashboard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
@@ -16,22 +18,49 @@ import org.jspecify.annotations.Nullable;
 final class ProcessMonitor {
   private static final long SCRAPE_TIMEOUT_S = 3;
 
+  /** {@code NOT_READY} excludes the processes that are unready by intent. */
+  enum Health {
+    READY,
+    DRAINED,
+    WARMING_UP,
+    NOT_READY,
+    UNREACHABLE
+  }
+
   /**
    * The state after a scrape.
    *
    * @param scrape null if the process did not answer, or has not been asked
    * @param rates null until two consecutive scrapes have succeeded
+   * @param stalledCount the requests of over half a second that are running, or that have ended
+   *     since the previous successful scrape
    */
   record Reading(
-      boolean isUnreachable, @Nullable Scrape scrape, @Nullable Map<Figure, Double> rates) {
+      boolean isUnreachable,
+      @Nullable Scrape scrape,
+      @Nullable Map<Figure, Double> rates,
+      long stalledCount) {
     double getGauge(String name) {
       return scrape == null ? 0 : scrape.getGauge(name);
+    }
+
+    Health getHealth() {
+      if (isUnreachable) {
+        return Health.UNREACHABLE;
+      } else if (getGauge("drained") > 0) {
+        return Health.DRAINED;
+      } else if (getGauge("gateway_warming_up") > 0) {
+        return Health.WARMING_UP;
+      }
+      return getGauge("not_ready") > 0 ? Health.NOT_READY : Health.READY;
     }
   }
 
   final ProcessConfig process;
 
-  private volatile Reading reading = new Reading(false, null, null);
+  private volatile Reading reading = new Reading(false, null, null, 0);
+  private volatile @Nullable Scrape lastSuccessfulScrape;
+  private boolean isScrapeLate;
   private CompletableFuture<?> pendingScrape = CompletableFuture.completedFuture(null);
 
   ProcessMonitor(ProcessConfig process) {
@@ -46,9 +75,27 @@ final class ProcessMonitor {
     return reading;
   }
 
-  /** Starts a scrape unless one is in progress. The future completes with the new reading. */
+  /**
+   * Returns whether the process's present state is unknown. Its reading may still be an old one.
+   */
+  boolean isSilent() {
+    return isScrapeLate || reading.isUnreachable();
+  }
+
+  boolean isLeader() {
+    return !isSilent() && reading.getGauge("store_leader") > 0;
+  }
+
+  void finishPoll() {
+    isScrapeLate = !pendingScrape.isDone();
+  }
+
+  /**
+   * Starts a scrape, unless no poll has used the previous one yet. The future completes with the
+   * new reading.
+   */
   CompletableFuture<?> startScrape(AdminClient client, Map<String, Figure> figuresBySeries) {
-    if (pendingScrape.isDone()) {
+    if (!isScrapeLate) {
       pendingScrape =
           client
               .getText(process.adminAddress(), "/metrics")
@@ -73,10 +120,14 @@ final class ProcessMonitor {
   }
 
   private Reading createReading(@Nullable Scrape scrape) {
+    if (scrape == null) {
+      return new Reading(true, null, null, 0);
+    }
     Scrape previous = reading.scrape();
+    long stalledCount =
+        scrape.countStalledRequests(requireNonNullElse(lastSuccessfulScrape, scrape));
+    lastSuccessfulScrape = scrape;
     return new Reading(
-        scrape == null,
-        scrape,
-        scrape == null || previous == null ? null : scrape.computeRates(previous));
+        false, scrape, previous == null ? null : scrape.computeRates(previous), stalledCount);
   }
 }

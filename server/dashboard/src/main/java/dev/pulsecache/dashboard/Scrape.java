@@ -7,6 +7,8 @@ import java.util.Map;
 
 /** What one process reported at {@code timeNs}. Samples that are zero are omitted. */
 record Scrape(long timeNs, Map<Figure, Double> samples, List<HotKeyReport> hotKeys) {
+  private static final Figure STALLED_REQUESTS = new Figure("", "stalled_requests_total", true);
+
   /**
    * Parses the {@code pulse_*} samples of Prometheus text.
    *
@@ -45,15 +47,27 @@ record Scrape(long timeNs, Map<Figure, Double> samples, List<HotKeyReport> hotKe
     Map<Figure, Double> rates = new HashMap<>();
     samples.forEach(
         (figure, value) -> {
-          double previousValue = previous.samples.getOrDefault(figure, 0.0);
           if (!figure.isCounter()) {
             rates.put(figure, value);
-          } else if (value != previousValue) {
-            // A restart or a new store term resets a counter.
-            double increase = value < previousValue ? value : value - previousValue;
+            return;
+          }
+          double increase = computeIncrease(figure, previous);
+          if (increase > 0) {
             rates.put(figure, increase * 1e9 / (timeNs - previous.timeNs));
           }
         });
     return rates;
+  }
+
+  /** Includes the stalls that began and ended between {@code previous} and this scrape. */
+  long countStalledRequests(Scrape previous) {
+    return Math.round(getGauge("stalled_handlers") + computeIncrease(STALLED_REQUESTS, previous));
+  }
+
+  private double computeIncrease(Figure counter, Scrape previous) {
+    double value = samples.getOrDefault(counter, 0.0);
+    double previousValue = previous.samples.getOrDefault(counter, 0.0);
+    // A restart or a new store term resets a counter.
+    return value < previousValue ? value : value - previousValue;
   }
 }

@@ -3,6 +3,8 @@ package dev.pulsecache.dashboard;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.pulsecache.dashboard.ProcessMonitor.Health;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,6 +20,7 @@ record ZoneSummary(
     int processCount,
     long unreachableCount,
     long notReadyCount,
+    long drainedCount,
     long leaderCount,
     ClusterView.Summary summary) {
   /** Returns an empty list if the cluster uses no zones. */
@@ -36,13 +39,15 @@ record ZoneSummary(
   private static ZoneSummary summarizeZone(
       String name, List<ProcessMonitor> monitors, Set<String> calledServices) {
     ClusterFigures figures = ClusterFigures.sumProcesses(monitors);
-    var readings = monitors.stream().map(ProcessMonitor::getReading).toList();
+    List<Health> healths =
+        monitors.stream().map(monitor -> monitor.getReading().getHealth()).toList();
     return new ZoneSummary(
         name,
         monitors.size(),
-        readings.stream().filter(ProcessMonitor.Reading::isUnreachable).count(),
-        readings.stream().filter(reading -> reading.getGauge("not_ready") > 0).count(),
-        readings.stream().filter(reading -> reading.getGauge("store_leader") > 0).count(),
+        Collections.frequency(healths, Health.UNREACHABLE),
+        Collections.frequency(healths, Health.NOT_READY),
+        Collections.frequency(healths, Health.DRAINED),
+        monitors.stream().filter(ProcessMonitor::isLeader).count(),
         new ClusterView(figures, figures, monitors, calledServices).summarizeCluster());
   }
 }

@@ -25,7 +25,8 @@ function createLatencyScale(maxMs) {
 
 const CHARTS = [
   {
-    title: 'Requests', formatValue: formatRate, createScale: max => createLinearScale(roundUpLimit(max), formatRate),
+    title: 'Requests', formatValue: (rate, point) => formatEntryFigure(rate, point?.silentCount, formatRate, '–'),
+    createScale: max => createLinearScale(roundUpLimit(max), formatRate),
     series: [['rate', 'all', 'medium'], ['errorRate', 'errors', 'error']],
   },
   {
@@ -49,7 +50,9 @@ function createLinePath(points, field, getX, scale) {
 }
 
 /** The legends show the point nearest to `cursorShare` of the time axis, or the latest if that is null. */
-function renderCharts({history: points, timeMs}, cursorShare) {
+function renderCharts({history, timeMs}, cursorShare) {
+  const points = history.map(point =>
+    ({...point, rate: getEntryFigure(point.rate, point.silentCount), errorRate: getEntryFigure(point.errorRate, point.silentCount)}));
   const startMs = Math.min(points[0]?.timeMs ?? timeMs, timeMs - MIN_CHART_SPAN_MS);
   const getX = point => 100 * (point.timeMs - startMs) / (timeMs - startMs);
   const shownPoint = sortDescending(points, point => -Math.abs(getX(point) - 100 * (cursorShare ?? 1)))[0];
@@ -59,7 +62,7 @@ function renderCharts({history: points, timeMs}, cursorShare) {
     return createHtml('section', {},
       createHtml('h2', {}, title, createHtml('small', {}, hasCursor ? `at ${formatTime(shownPoint.timeMs)}` : '')),
       createHtml('p', {class: 'legend'}, ...series.map(([field, label, color]) =>
-        createHtml('span', {}, createHtml('i', {class: color}), `${label} `, createHtml('b', {}, formatValue(shownPoint?.[field]))))),
+        createHtml('span', {}, createHtml('i', {class: color}), `${label} `, createHtml('b', {}, formatValue(shownPoint?.[field], shownPoint))))),
       createHtml('div', {class: 'plot'},
         createHtml('div', {class: 'y-axis'}, ...scale.labels.map(label => createHtml('small', {}, label))),
         createSvg('svg', {viewBox: '0 0 100 100', preserveAspectRatio: 'none', role: 'img', 'aria-label': `${title} over time`},

@@ -10,6 +10,13 @@ const formatRate = value => Number.isFinite(value) ? `${formatNumber(value)}/s` 
 const formatName = name => name.replace(STORE, 'Store');
 const formatTime = timeMs => new Date(timeMs).toLocaleTimeString('en-GB');
 
+/** Nobody counts the requests, errors and stalls of a silent entry process's clients, so 0 is then no figure. */
+const getEntryFigure = (value, silentCount) => silentCount > 0 && value === 0 ? null : value;
+
+function formatEntryFigure(value, silentCount, formatValue, unknownText = 'Unknown') {
+  return getEntryFigure(value, silentCount) === null ? unknownText : `${silentCount > 0 ? '≥ ' : ''}${formatValue(value)}`;
+}
+
 /** Never rounds to 0% or 100%, which would hide rare errors and misses. */
 function formatShare(share) {
   if (!Number.isFinite(share)) return '–';

@@ -2,6 +2,8 @@
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 15000;
+/** The server may hold a request for a second while it polls. */
+const LATE_RESPONSE_MS = 2500;
 const CURSOR_STEPS_BY_KEY = {ArrowLeft: -0.02, ArrowRight: 0.02};
 
 let state = null;
@@ -9,6 +11,7 @@ let selectedName = readSelectedName();
 let cursorShare = null;
 let isPointerDown = false;
 let requestCount = 0;
+let updateFailure = null;
 
 function readSelectedName() {
   return new URLSearchParams(location.search).get('service') ?? '';
@@ -27,19 +30,29 @@ function renderHeader() {
 
 /** All but the alerts wait while a pointer is down, so that no row moves between a press and its release. */
 function renderPage() {
-  if (!state) return;
-  renderAlerts(state);
-  if (isPointerDown) return;
-  renderHeader();
-  renderHeadlines(state);
-  renderCharts(state, cursorShare);
-  renderGraph(state, selectedName);
-  renderTables(state, selectedName);
+  if (state && !isPointerDown) {
+    renderHeader();
+    renderHeadlines(state);
+    renderCharts(state, cursorShare);
+    renderGraph(state, selectedName);
+    renderTables(state, selectedName);
+  }
+  document.querySelector('main').classList.toggle('stale', updateFailure !== null);
+  if (updateFailure !== null) {
+    patchChildren(getElement('alerts'), [createAlert('error', 'The update failed, so this page is stale:', updateFailure)]);
+  } else if (state) {
+    renderAlerts(state);
+  }
+}
+
+function setUpdateFailure(message) {
+  updateFailure = message;
+  renderPage();
 }
 
 async function fetchState() {
   const requestNumber = ++requestCount;
-  const mainClasses = document.querySelector('main').classList;
+  const lateTimer = setTimeout(setUpdateFailure, LATE_RESPONSE_MS, 'the dashboard\'s process does not answer');
   try {
     const response = await fetch(`state?service=${encodeURIComponent(selectedName)}`, {signal: AbortSignal.timeout(POLL_TIMEOUT_MS)});
     const body = await response.json();
@@ -47,11 +60,11 @@ async function fetchState() {
     if (requestNumber !== requestCount) return;
     state = body;
     if (state.summary && selectedName && !state.services.some(service => service.name === selectedName)) selectService('');
-    renderPage();
-    mainClasses.remove('stale');
+    setUpdateFailure(null);
   } catch (error) {
-    patchChildren(getElement('alerts'), [createAlert('error', 'The update failed, so this page is stale:', error.message)]);
-    mainClasses.add('stale');
+    setUpdateFailure(error.message);
+  } finally {
+    clearTimeout(lateTimer);
   }
 }
 

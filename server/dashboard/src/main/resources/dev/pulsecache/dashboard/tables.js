@@ -7,6 +7,7 @@ const INCIDENT_TITLES = {
   ZONE_DOWN: 'Zone unreachable',
   NO_QUORUM: 'No quorum',
   NO_LEADER: 'No leader',
+  LEADER_AWAITED: 'Writes waited for a leader that stopped answering',
   UNREACHABLE: 'Unreachable',
   NOT_READY: 'Not ready',
   AUDIT_FAILED: 'Audit failed, caching stopped',
@@ -14,7 +15,13 @@ const INCIDENT_TITLES = {
   REQUESTS_STALLED: 'Requests stalled',
   REQUESTS_FAILING: 'Requests failing',
   LEASE_OVERDUE: 'Waiting for a lease from a callee',
+  LEADER_CHANGED: 'Leader changed',
+  DRAINED: 'Draining or drained',
+  WARMING_UP: 'Warming up',
 };
+const NOTICE_KINDS = ['LEASE_OVERDUE', 'LEADER_CHANGED', 'DRAINED', 'WARMING_UP'];
+
+const getIncidentClass = kind => NOTICE_KINDS.includes(kind) ? 'low' : 'error';
 
 const createAlert = (className, title, text) => createHtml('li', {class: className}, createHtml('b', {}, title), ` ${text}`);
 
@@ -26,28 +33,29 @@ function formatSubjects(subjects) {
 function renderAlerts({incidents, endpoints}) {
   const activeIncidents = incidents.filter(incident => incident.isActive);
   const alerts = [...Map.groupBy(activeIncidents, incident => incident.condition.kind)].map(([kind, group]) =>
-    createAlert(kind === 'LEASE_OVERDUE' ? 'low' : 'error', `${INCIDENT_TITLES[kind]} since ${formatTime(group[0].firstSeenMs)}:`,
+    createAlert(getIncidentClass(kind), `${INCIDENT_TITLES[kind]} since ${formatTime(group[0].firstSeenMs)}:`,
       formatSubjects(group.map(incident => incident.condition.subject))));
   for (const [mode, title] of [['off', 'Caching is off:'], ['shadow', 'Shadow mode:']]) {
     const names = endpoints.filter(endpoint => endpoint.modes.includes(mode)).map(endpoint => endpoint.name);
     if (names.length > 0) alerts.push(createAlert('low', title, formatSubjects(names)));
   }
+  if (document.querySelector('.paused')) {
+    alerts.unshift(createAlert('low', 'Updates are paused:', 'the dimmed figures stay as they are while their text is selected.'));
+  }
   patchChildren(getElement('alerts'), alerts); // Even while text is selected.
 }
 
 function listHeadlines({summary, totals}) {
-  const {traffic, unreachableCount, stalledCount, savedRunRate, savedShare} = summary ?? {traffic: {}};
+  const {traffic, silentCount, stalledCount, savedRunRate, savedShare} = summary ?? {traffic: {}};
   const getTotal = name => summary ? totals[name] ?? 0 : null;
   const formatMemory = name => summary ? formatBytes(totals[name]) : '–';
-  // Nobody counts the requests and errors of an unreachable entry process's clients.
-  const formatEntryRate = rate => rate === null || (unreachableCount > 0 && rate === 0) ? 'Unknown'
-    : `${unreachableCount > 0 ? '≥ ' : ''}${formatRate(rate)}`;
-  const errorDetail = unreachableCount > 0 ? `unreachable entry processes: ${unreachableCount}`
+  const formatEntryRate = rate => formatEntryFigure(rate, silentCount, formatRate);
+  const errorDetail = silentCount > 0 ? `entry processes that do not answer: ${silentCount}`
     : `${formatShare(traffic.errorRate / traffic.rate)} of requests`;
   return [
     ['Requests', formatEntryRate(traffic.rate), `${formatShare(traffic.hitShare)} of ${stalledCount > 0 ? 'completed ' : ''}reads hit`],
-    ['Stalled', formatNumber(stalledCount), 'requests running for over 0.5 s', stalledCount > 0],
-    ['Errors', formatEntryRate(traffic.errorRate), errorDetail, traffic.errorRate > 0 || unreachableCount > 0],
+    ['Stalled', formatEntryFigure(stalledCount, silentCount, formatNumber), 'requests over 0.5 s, running or just ended', stalledCount > 0 || silentCount > 0],
+    ['Errors', formatEntryRate(traffic.errorRate), errorDetail, traffic.errorRate > 0 || silentCount > 0],
     ['Read p99', formatLatency(traffic.readP99Ms), `write p99 ${formatLatency(traffic.writeP99Ms)}`],
     ['Calls saved', formatRate(savedRunRate), `${formatShare(savedShare)} of calls at all levels`],
     ['Cluster writes', formatRate(getTotal('store_writes_total')),
@@ -104,7 +112,8 @@ function compareEndpoints(a, b) {
   return b.traffic.errorRate - a.traffic.errorRate || sumValues(b.missRates) - sumValues(a.missRates) || b.traffic.rate - a.traffic.rate;
 }
 
-const createFaultCount = count => createHtml('span', {class: count > 0 ? 'error' : 'none'}, formatNumber(count));
+const createFaultCount = (count, silentCount = 0) =>
+  createHtml('span', {class: count > 0 ? 'error' : 'none'}, formatEntryFigure(count, silentCount, formatNumber, '–'));
 
 function renderZones(zones) {
   getElement('zones-section').hidden = zones.length === 0;
@@ -113,10 +122,11 @@ function renderZones(zones) {
     ['Processes', zone => zone.processCount],
     ['Unreachable', zone => createFaultCount(zone.unreachableCount)],
     ['Not ready', zone => createFaultCount(zone.notReadyCount)],
+    ['Drained', zone => createHtml('span', {class: zone.drainedCount > 0 ? 'low' : 'none'}, zone.drainedCount)],
     ['Shard leaders', zone => zone.leaderCount],
-    ['Requests/s', ({summary}) => formatNumber(summary.traffic.rate)],
-    ['Errors/s', ({summary}) => createFaultCount(summary.traffic.errorRate)],
-    ['Stalled', ({summary}) => createFaultCount(summary.stalledCount)],
+    ['Requests/s', ({summary}) => formatEntryFigure(summary.traffic.rate, summary.silentCount, formatNumber, '–')],
+    ['Errors/s', ({summary}) => createFaultCount(summary.traffic.errorRate, summary.silentCount)],
+    ['Stalled', ({summary}) => createFaultCount(summary.stalledCount, summary.silentCount)],
     ['Read p99', ({summary}) => formatLatency(summary.traffic.readP99Ms)],
     ['Write p99', ({summary}) => formatLatency(summary.traffic.writeP99Ms)],
   ]);
@@ -154,6 +164,6 @@ function renderTables(state, selectedName) {
   renderTable('incidents', state.incidents, [
     ['Incident', ({condition}) => `${INCIDENT_TITLES[condition.kind]}: ${formatName(condition.subject)}`],
     ['From', incident => formatTime(incident.firstSeenMs)],
-    ['Until', incident => incident.isActive ? createHtml('b', {class: 'error'}, 'now') : formatTime(incident.lastSeenMs)],
+    ['Until', incident => incident.isActive ? createHtml('b', {class: getIncidentClass(incident.condition.kind)}, 'now') : formatTime(incident.lastSeenMs)],
   ]);
 }

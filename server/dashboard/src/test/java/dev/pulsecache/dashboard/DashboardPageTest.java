@@ -7,6 +7,7 @@ import dev.pulsecache.runtime.Meters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -62,9 +63,7 @@ class DashboardPageTest extends BrowserTestBase {
         .hasSize(1);
     assertThat(browser.executeScript("return scrollY")).isEqualTo(scrollOffset);
 
-    browser.executeCdpCommand(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    setViewportWidth(390);
     assertThat(
             browser.executeScript(
                 """
@@ -94,11 +93,87 @@ class DashboardPageTest extends BrowserTestBase {
     cluster.stopProcess("gateway-west");
     browser.get(cluster.getUrl());
 
-    waitUntil(() -> assertThat(getText("totals").lines()).containsSequence("Stalled", "17"));
+    waitUntil(() -> assertThat(getText("totals").lines()).containsSequence("Stalled", "≥ 17"));
     waitUntil(() -> assertThat(getText("alerts")).containsPattern("Zone unreachable since .*west"));
     waitUntil(
         () -> assertThat(getCells("zones", "east")).startsWith("east", "1", "0").contains("17"));
     waitUntil(() -> assertThat(getCells("zones", "west")).startsWith("west", "1", "1"));
+  }
+
+  @Test
+  void showsNoStallOrErrorCountOfZeroWhileAZoneIsLost() throws IOException {
+    cluster
+        .addGateway("east")
+        .addCounter("request.hits", System::currentTimeMillis, "endpoint", "gateway.get");
+    cluster.addGateway("west");
+    cluster.stopProcess("gateway-west");
+    browser.get(cluster.getUrl());
+
+    waitUntil(
+        () -> {
+          assertThat(getText("totals")).contains("Stalled\nUnknown", "Errors\nUnknown");
+          assertThat(getText("charts")).contains("all ≥ ", "errors –");
+          assertThat(getCells("zones", "west")).endsWith("–", "–", "–", "–", "–");
+        });
+    assertThat(
+            browser.executeScript(
+                """
+                const countPoints = color => document.querySelector(`.line.${color}`).getAttribute('d').split('h0').length;
+                return countPoints('error') < countPoints('medium');
+                """))
+        .as("the line of errors has a gap where that of requests has a lower bound")
+        .isEqualTo(true);
+  }
+
+  @Test
+  void showsADrainAndAWarmUpAsNoFaultsAtEveryWidth() throws IOException {
+    Map<String, String> gaugesByZone = Map.of("east", "drained", "west", "gateway.warming.up");
+    for (var entry : gaugesByZone.entrySet()) {
+      cluster.addGateway(entry.getKey(), /* isReady= */ false).addGauge(entry.getValue(), () -> 1);
+    }
+    browser.get(cluster.getUrl());
+
+    waitUntil(
+        () -> {
+          assertThat(getText("alerts"))
+              .containsPattern("Draining or drained since \\S+ gateway-east")
+              .containsPattern("Warming up since \\S+ gateway-west")
+              .doesNotContain("Not ready");
+          assertThat(getCells("zones", "east")).startsWith("east", "1", "0", "0", "1");
+        });
+    try {
+      for (int widthPx : new int[] {390, 700, 901}) {
+        setViewportWidth(widthPx);
+        assertThat(
+                browser.executeScript(
+                    """
+                    const range = document.createRange();
+                    range.selectNodeContents(document.querySelector('#zones td'));
+                    return range.getClientRects().length;
+                    """))
+            .as("lines of a zone's name at %d px", widthPx)
+            .isEqualTo(1L);
+      }
+    } finally {
+      browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  @Test
+  void warnsBeforeTheTimeoutOfARequestThatTheDashboardDoesNotAnswer() throws Exception {
+    cluster.addService("gateway");
+    browser.get(cluster.getUrl());
+    waitUntil(() -> assertThat(getText("summary")).contains("shop"));
+    // Without the request's timeout, only the earlier warning can appear.
+    browser.executeScript("AbortSignal.timeout = () => new AbortController().signal");
+
+    assertThat(cluster.pollLock.tryLock(1, TimeUnit.MINUTES)).isTrue();
+    try {
+      waitUntil(() -> assertThat(getText("alerts")).contains("this page is stale"));
+    } finally {
+      cluster.pollLock.unlock();
+    }
+    waitUntil(() -> assertThat(getText("alerts")).doesNotContain("this page is stale"));
   }
 
   @Test
@@ -142,10 +217,11 @@ class DashboardPageTest extends BrowserTestBase {
 
     cluster.stopProcess("gateway-0");
 
-    waitUntil(() -> assertThat(getText("alerts")).contains("Unreachable"));
+    waitUntil(() -> assertThat(getText("alerts")).contains("Unreachable", "Updates are paused"));
     browser.executeScript("getSelection().removeAllRanges()");
     waitUntil(() -> assertThat(getText("totals")).contains("Requests\nUnknown", "Errors\nUnknown"));
     assertThat(getText("charts")).contains("errors –");
+    assertThat(getText("alerts")).doesNotContain("Updates are paused");
     assertThat(getText("endpoints")).doesNotContainPattern("gateway.get.* 0");
   }
 
@@ -225,6 +301,12 @@ class DashboardPageTest extends BrowserTestBase {
         .map(node -> node.getDomAttribute("data-name"))
         .containsExactly("gateway", "prices");
     assertThat(getText("edges")).contains("gateway → prices");
+  }
+
+  private static void setViewportWidth(int widthPx) {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", widthPx, "height", 800, "deviceScaleFactor", 1, "mobile", false));
   }
 
   private static void addCalls(Meters meters, String endpoint) {

@@ -14,9 +14,6 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.launcher.local.LaunchOptions;
 import dev.pulsecache.launcher.local.LocalCluster;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
@@ -82,7 +79,7 @@ public class LiveClusterTest extends BrowserTestBase {
 
   private final AtomicInteger lastCents = new AtomicInteger();
 
-  @AutoClose private final HttpClient client = HttpClient.newHttpClient();
+  @AutoClose private final GatewayClient client = new GatewayClient();
 
   @AutoClose private LocalCluster cluster;
 
@@ -259,12 +256,7 @@ public class LiveClusterTest extends BrowserTestBase {
 
   private CompletableFuture<HttpResponse<Void>> sendRequest(String method, String target) {
     var gateway = (InstanceConfig) cluster.getConfig().getProcess("gateway-0");
-    return client.sendAsync(
-        HttpRequest.newBuilder(URI.create("http://" + gateway.httpAddress() + "/gateway/" + target))
-            .version(HttpClient.Version.HTTP_1_1)
-            .method(method, HttpRequest.BodyPublishers.noBody())
-            .build(),
-        HttpResponse.BodyHandlers.discarding());
+    return client.sendRequest(gateway, method, target);
   }
 
   private static double parseRate(String text) {

@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
 /** A dashboard over real admin servers whose meters the test defines. */
@@ -30,9 +32,23 @@ final class StubCluster implements AutoCloseable {
           ClusterFile.parse("{application: {class: Unused}, services: {gateway: {entry: true}}}")
               .getConfig(),
           Duration.ofMinutes(1));
-  private final DashboardServer dashboard = new DashboardServer("shop", () -> processes, client, 0);
+
+  /** While a test holds this lock, the dashboard answers no request for its state. */
+  final Lock pollLock = new ReentrantLock();
+
+  private final DashboardServer dashboard =
+      new DashboardServer("shop", this::listProcesses, client, 0);
 
   StubCluster() throws IOException {}
+
+  private List<ProcessConfig> listProcesses() {
+    pollLock.lock();
+    try {
+      return processes;
+    } finally {
+      pollLock.unlock();
+    }
+  }
 
   String getUrl() {
     return dashboard.getUrl();
@@ -40,20 +56,28 @@ final class StubCluster implements AutoCloseable {
 
   Meters addService(String name) throws IOException {
     return addProcess(
-        address -> new InstanceConfig(name + "-0", name, address, address, null), List.of());
+        address -> new InstanceConfig(name + "-0", name, address, address, null),
+        List.of(),
+        /* isReady= */ true);
   }
 
   Meters addGateway(String zone) throws IOException {
+    return addGateway(zone, /* isReady= */ true);
+  }
+
+  Meters addGateway(String zone, boolean isReady) throws IOException {
     return addProcess(
         address ->
             new InstanceConfig("gateway-" + zone, "gateway", address, address, address, zone),
-        List.of());
+        List.of(),
+        isReady);
   }
 
   void addReplica(CacheRoutes.HotKeyReport hotKey) throws IOException {
     addProcess(
             address -> new ReplicaConfig("store-0", 0, address, address, address, Path.of("")),
-            List.of(hotKey))
+            List.of(hotKey),
+            /* isReady= */ true)
         .addGauge("store.leader", () -> 1);
   }
 
@@ -62,12 +86,17 @@ final class StubCluster implements AutoCloseable {
   }
 
   private Meters addProcess(
-      Function<Address, ProcessConfig> configFactory, List<CacheRoutes.HotKeyReport> hotKeys)
+      Function<Address, ProcessConfig> configFactory,
+      List<CacheRoutes.HotKeyReport> hotKeys,
+      boolean isReady)
       throws IOException {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var server =
         new AdminServer(
-            ChannelFactory.LOOPBACK, Address.ofLoopback(0).toSocketAddress(), registry, () -> true);
+            ChannelFactory.LOOPBACK,
+            Address.ofLoopback(0).toSocketAddress(),
+            registry,
+            () -> isReady);
     server.addQuery(CacheRoutes.HOT_KEYS_PATH, _ -> hotKeys);
     ProcessConfig process = configFactory.apply(Address.ofLoopback(server.getAddress().getPort()));
     serversById.put(process.id(), server);
