@@ -7,7 +7,7 @@ const INCIDENT_TITLES = {
   ZONE_DOWN: 'Zone unreachable',
   NO_QUORUM: 'No quorum',
   NO_LEADER: 'No leader',
-  LEADER_AWAITED: 'Writes waited for a leader that stopped answering',
+  LEADER_AWAITED: 'Writes waited for an unresponsive leader',
   UNREACHABLE: 'Unreachable',
   NOT_READY: 'Not ready',
   AUDIT_FAILED: 'Audit failed, caching stopped',
