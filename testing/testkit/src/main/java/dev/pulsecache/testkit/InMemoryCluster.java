@@ -14,6 +14,7 @@ import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.InitialValueFunction;
@@ -130,13 +131,24 @@ final class InMemoryCluster implements AutoCloseable {
   }
 
   private void leaseAllLinks() {
-    List<CallKey> unsavedCalls =
-        new ArrayList<>(nodesByService.keySet().stream().map(LinkWarmUp::createCall).toList());
-    for (int round = 0; !unsavedCalls.isEmpty(); round++) {
+    for (int height = 1; height <= Frame.MAX_HEIGHT; height++) {
+      leaseHeight(height);
+    }
+    simulation.runFor(RENEWAL_DURATION);
+  }
+
+  /** The results of all lower heights are saved, so each call runs one handler. */
+  private void leaseHeight(int height) {
+    List<CallKey> unsavedCalls = new ArrayList<>();
+    nodesByService.keySet().forEach(name -> unsavedCalls.add(LinkWarmUp.createCall(name, height)));
+    for (int round = 0; ; round++) {
+      unsavedCalls.removeIf(call -> !(invoke(call) instanceof Outcome.Unsaved));
+      if (unsavedCalls.isEmpty()) {
+        return;
+      }
       if (round == MAX_WARM_UP_ROUND_COUNT) {
         throw new AssertionError("the runtime does not save " + unsavedCalls);
       }
-      unsavedCalls.removeIf(call -> !(invoke(call) instanceof Outcome.Unsaved));
       simulation.runFor(RENEWAL_DURATION);
     }
   }

@@ -20,7 +20,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkloadApplicationTest {
   private static final Workload STOREFRONT = readWorkload("../workloads/pullwick-peak.yaml");
@@ -32,9 +31,6 @@ class WorkloadApplicationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After the other reads, the test kit's leases lag for gateway.get_category",
-      withExceptions = AssertionError.class)
   void theTestKitCachesEveryReadOfADeepCallGraph() {
     assertEveryReadIsCached(STOREFRONT, WorkloadCodec.DEFAULT);
   }
