@@ -105,8 +105,16 @@ public sealed class TestClient permits TestKit {
   private <Q> Outcome fetchOutcome(Endpoint<Q, ?> endpoint, Q request) {
     handlerFailures.clear();
     CallKey key = createKey(endpoint, request);
-    Outcome hit = endpoint instanceof ReadEndpoint<?, ?> ? cluster.findHit(key) : null;
-    return hit != null ? hit : cluster.invoke(key);
+    if (!(endpoint instanceof ReadEndpoint<?, ?>)) {
+      return cluster.invoke(key);
+    }
+    Outcome outcome = cluster.findHit(key);
+    if (outcome == null) {
+      outcome = cluster.invoke(key);
+      // The runtime stops saving the first misses of an endpoint whose results never hit.
+      var _ = cluster.findHit(key);
+    }
+    return outcome;
   }
 
   private <R> R decodeOutcome(Endpoint<?, R> endpoint, Outcome outcome) {

@@ -152,6 +152,20 @@ final class TestKitTest {
   }
 
   @Test
+  void cachesTheFirstCallAfterManyResultsThatNeverHit() {
+    for (int index = 0; index < 100; index++) {
+      String sku = "sku" + index;
+      kit.put(PRICES.getKey(sku), 100);
+      kit.call(GET_TOTAL, sku);
+      kit.put(PRICES.getKey(sku), 200);
+    }
+
+    kit.call(GET_TOTAL, "milk");
+
+    assertThat(kit.assertHit(GET_TOTAL, "milk")).isEqualTo(180);
+  }
+
+  @Test
   void secondCallHitsUntilItsRowChanges() {
     assertThat(kit.assertMiss(GET_TOTAL, "milk")).isEqualTo(180);
     assertThat(kit.assertHit(GET_TOTAL, "milk")).isEqualTo(180);
