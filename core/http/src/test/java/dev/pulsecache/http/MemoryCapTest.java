@@ -126,7 +126,7 @@ class MemoryCapTest {
   @Test
   void reportsHandlersThatNeverReturnAndServesOtherEndpoints() throws Exception {
     Awaitility.await()
-        .forever()
+        .atMost(Duration.ofMinutes(5))
         .pollInterval(Duration.ofMillis(10))
         .until(
             () -> {
@@ -151,8 +151,16 @@ class MemoryCapTest {
     }
   }
 
+  /** Admission may shed the probe while the test's pipelined requests still run. */
   private void assertStillServing() throws IOException {
-    assertThat(fetchResponse(address, formatRequest("GET /shop/zeros?value=3")).body()).hasSize(3);
+    String body =
+        Awaitility.await()
+            .atMost(Duration.ofMinutes(1))
+            .pollDelay(Duration.ZERO)
+            .until(
+                () -> fetchResponse(address, formatRequest("GET /shop/zeros?value=3")).body(),
+                text -> !text.contains("the instance is overloaded"));
+    assertThat(body).hasSize(3);
     assertThat(directory.resolve("log")).content().doesNotContain("MemoryError");
   }
 }
