@@ -5,7 +5,23 @@
 - **Cause:** Only tracked writes and `markUncacheable()` counted as effects, and write handlers ran unchecked.
 - **Fix:** Write handlers run under the code checks, in every cache mode. Anything outside the allowlist counts as an effect, except clocks and random numbers. Answering 504 after any failure of a started handler was simpler, but would leave no write that is safe to retry.
 - **Test:** `WriteOutcomeTest.failureAfterUndeclaredUseOfOutsideSystemIsPartial`
-- **Cost:** A write handler that uses an unlisted library or a mutable shared field fails with 504, where it had 503 or 500. Writes pay for the checks. A declared member is trusted to have no effect: a second policy without declarations would restore every hook that `SolePolicy` removes from reads.
-- **Still open:** A model tester of the fix got 503 after an effect through a `@PulseConstant` object, and after an assignment to a shared field, which has no hook outside Spring (`WriteOutcomeTest.failureAfterUseOfDeclaredObjectIsPartial`).
-- **Left to try:** Count a failure as partial whenever the write handler's service has any declaration. That needs no hook, but no write of such a service would be safe to retry. Or keep the hook of a declared
-  member only in classes that a write handler has run; its cost to reads that share those classes is unmeasured. Neither was built.
+- **Cost:** A write handler that uses an unlisted library or a mutable shared field fails with 504, where it had 503 or 500. Writes pay for the checks.
+
+## Declared members and assignments
+
+A model tester of that fix got 503 after an effect through a `@PulseConstant` object, and after an assignment to a shared field. A declaration such as `com.acme.payments.**`,
+made so that a price lookup is cached, also hid the charge.
+
+- **Fix:** Write handlers have a policy of their own. It ignores `trusted_calls` and `@PulseConstant`, and reports an assignment to a static field or to an object that the run did not create.
+  `Registry.addEffectFreeCalls` declares what a write may use and still be safe to retry. `SolePolicy` removes a hook only if both policies trust it.
+- **Test:** `WriteOutcomeTest.failureAfterUseOfDeclaredObjectIsPartial`, `onlyEffectFreeDeclarationCoversCallOfWrite` and `failureAfterAssignmentToSharedFieldIsPartial`; `SolePolicyTest.keepsHooksThatOnlyTheWritePolicyNeeds`.
+- **Not counted:** logging, metrics, a discarded increment of an atomic counter, and an element of a `@PulseConstant` array of primitives or strings, whose change already makes that declaration false.
+
+| Option | Why not |
+|---|---|
+| Count every failure as partial in a service that has any declaration | No write of such a service would be safe to retry, and `@PulseConstant` is known only once its class has loaded. |
+| Keep hooks only in the classes that a write handler has run | Noticing that a write has entered a class needs a hook in each method. |
+| Treat exact declarations as free of effects, and wildcards as not | `HttpClient.send` can be declared exactly. |
+
+The benchmark's workloads declare the same members in both lists, so their hooks and outcomes are unchanged. In an application with write handlers, a read pays for a look-up of its thread's run at
+each use of a member that is trusted but not effect-free, and at each assignment to a field.

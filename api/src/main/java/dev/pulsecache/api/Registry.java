@@ -28,6 +28,13 @@ public interface Registry {
    */
   void addTrustedCalls(String... members);
 
+  /**
+   * Declares that {@code members}, in the forms of {@link #addTrustedCalls}, change no outside
+   * system and no shared state. A write handler that fails after it has used them then reports that
+   * it had no effect, and not an unknown outcome. Nothing verifies the declaration.
+   */
+  default void addEffectFreeCalls(String... members) {}
+
   /** Makes {@code function} available at the store. */
   void addUpdateFunction(UpdateFunction<?, ?, ?> function);
 

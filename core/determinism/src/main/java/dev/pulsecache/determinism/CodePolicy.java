@@ -1,5 +1,7 @@
 package dev.pulsecache.determinism;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pulsecache.determinism.ValueInspector.Inspection;
 import dev.pulsecache.determinism.allowlist.ExpiringInputs;
@@ -35,29 +37,58 @@ public final class CodePolicy {
 
   private static final List<CodePolicy> DEFAULT_POLICIES =
       Stream.of(Profile.values())
-          .map(profile -> new CodePolicy(profile, TrustedCalls.NONE, /* hasRuns= */ false))
+          .map(
+              profile -> new CodePolicy(profile, TrustedCalls.NONE, /* isForWrites= */ false, null))
           .toList();
 
   final Profile profile;
   private final TrustedCalls trustedCalls;
   final SharedValues sharedValues;
 
+  /**
+   * Whether a violation means that a write handler may have had an effect. Such a policy ignores
+   * {@code @PulseConstant}, and reports assignments to shared fields.
+   */
+  final boolean isForWrites;
+
+  final @Nullable CodePolicy writePolicy;
+
   private final Map<Object, Inspection> permittedValues = createWeakIdentityMap();
   private final Map<Object, Inspection> permittedConstants = createWeakIdentityMap();
   private final Map<Object, Inspection> mapperRoots = createWeakIdentityMap();
 
+  /** Creates the policy of an application that has no write handler. */
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
-    this(profile, trustedCalls, /* hasRuns= */ true);
+    this(profile, trustedCalls, /* isForWrites= */ false, null);
+    SolePolicy.addPolicy(this);
   }
 
-  private CodePolicy(Profile profile, TrustedCalls trustedCalls, boolean hasRuns) {
+  /** Also creates the {@link #getWritePolicy}, which trusts only {@code effectFreeCalls}. */
+  public CodePolicy(Profile profile, TrustedCalls trustedCalls, TrustedCalls effectFreeCalls) {
+    this(
+        profile,
+        trustedCalls,
+        /* isForWrites= */ false,
+        new CodePolicy(profile, effectFreeCalls, /* isForWrites= */ true, null));
+    SolePolicy.addPolicy(this);
+  }
+
+  private CodePolicy(
+      Profile profile,
+      TrustedCalls trustedCalls,
+      boolean isForWrites,
+      @Nullable CodePolicy writePolicy) {
     this.profile = profile;
     this.trustedCalls = trustedCalls;
+    this.isForWrites = isForWrites;
+    this.writePolicy = writePolicy;
     this.sharedValues =
         new SharedValues(Allowlists.getAllowlist(profile), trustedCalls, ApplicationCode::contains);
-    if (hasRuns) {
-      SolePolicy.addPolicy(this);
-    }
+  }
+
+  /** Returns the policy for the runs of the application's write handlers. */
+  public CodePolicy getWritePolicy() {
+    return requireNonNull(writePolicy, "the policy was created without effectFreeCalls");
   }
 
   /** A map view, because the Spring starter treats a call of a Cache as the application's input. */

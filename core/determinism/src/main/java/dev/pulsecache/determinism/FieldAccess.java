@@ -104,6 +104,7 @@ final class FieldAccess {
   private final String name;
   private final AtomicBoolean isTracked;
   private @Nullable Verdict lastVerdict;
+  private @Nullable Verdict lastWriteVerdict;
 
   private FieldAccess(Location location, Field field) {
     this.location = location;
@@ -304,7 +305,7 @@ final class FieldAccess {
   }
 
   /** Resolves a field as the JVM does. Returns null if reflection cannot see it. */
-  private static @Nullable Field findField(Class<?> type, String name) {
+  static @Nullable Field findField(Class<?> type, String name) {
     try {
       return type.getDeclaredField(name);
     } catch (NoSuchFieldException _) {
@@ -355,10 +356,22 @@ final class FieldAccess {
     }
   }
 
+  private @Nullable Verdict getLastVerdict(CodePolicy policy) {
+    return policy.isForWrites ? lastWriteVerdict : lastVerdict;
+  }
+
+  private void setLastVerdict(Verdict verdict) {
+    if (verdict.policy.isForWrites) {
+      lastWriteVerdict = verdict;
+    } else {
+      lastVerdict = verdict;
+    }
+  }
+
   /** Returns whether the read is permitted whoever owns the object. False if unknown. */
   @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy.
   private boolean isPermittedValue(CodePolicy policy, @Nullable Object value) {
-    Verdict verdict = lastVerdict;
+    Verdict verdict = getLastVerdict(policy);
     return isFinal
         && (value == null
             || (verdict != null && verdict.policy == policy && verdict.containsValue(value)));
@@ -367,15 +380,16 @@ final class FieldAccess {
   @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy and one object.
   private @Nullable Violation checkSharedRead(CheckedRun run, @Nullable Object owner) {
     CodePolicy policy = run.policy;
-    Verdict verdict = lastVerdict;
+    Verdict verdict = getLastVerdict(policy);
     if (verdict == null || verdict.policy != policy) {
       verdict =
           new Verdict(
               policy,
               isTrusted(policy),
-              policy.trustsMember(name) || SharedValues.isDeclaredConstant(field),
+              policy.trustsMember(name)
+                  || (!policy.isForWrites && SharedValues.isDeclaredConstant(field)),
               new Object[0]);
-      lastVerdict = verdict;
+      setLastVerdict(verdict);
     }
     if (verdict.isTrusted) {
       return null;
@@ -402,7 +416,7 @@ final class FieldAccess {
     CodePolicy.Defect defect = run.checkValue(value, verdict.isDeclared);
     if (defect == null) {
       if (policy.isKnownPermitted(value, verdict.isDeclared)) {
-        lastVerdict = verdict.withValue(value);
+        setLastVerdict(verdict.withValue(value));
       }
       return null;
     }

@@ -144,7 +144,16 @@ public final class Hooks {
       String name,
       String descriptor,
       String callerMethod) {
-    return linkConsumer(type, FieldAccess.createWriteHook(owner, name));
+    CallSite tracking = linkConsumer(type, FieldAccess.createWriteHook(owner, name));
+    var assignment =
+        FieldAssignment.create(new Location(caller.lookupClass(), callerMethod), owner, name);
+    if (assignment == null) {
+      return tracking;
+    }
+    MethodHandle check = linkConsumer(type, assignment::checkCurrentRun).getTarget();
+    return new ConstantCallSite(
+        MethodHandles.foldArguments(
+            SolePolicy.guardHook(check, assignment::isPermitted), tracking.getTarget()));
   }
 
   /** Links the hook at a class literal, or at the list of an enum's constants. */

@@ -13,8 +13,10 @@ final class MemberUse {
   private final Class<?> owner;
   private final Map<Profile, String> unlistedNames = new EnumMap<>(Profile.class);
 
-  /** A process usually has one policy. */
+  /** A process usually has one policy for reads, and one for writes. */
   private @Nullable Verdict lastVerdict;
+
+  private @Nullable Verdict lastWriteVerdict;
 
   MemberUse(Location location, Class<?> owner, String name, String descriptor) {
     this.location = location;
@@ -41,10 +43,14 @@ final class MemberUse {
 
   @SuppressWarnings("ReferenceEquality") // Policies have no other equality.
   @Nullable Violation findViolation(CodePolicy policy) {
-    Verdict verdict = lastVerdict;
+    Verdict verdict = policy.isForWrites ? lastWriteVerdict : lastVerdict;
     if (verdict == null || verdict.policy != policy) {
       verdict = new Verdict(policy, computeViolation(policy));
-      lastVerdict = verdict;
+      if (policy.isForWrites) {
+        lastWriteVerdict = verdict;
+      } else {
+        lastVerdict = verdict;
+      }
     }
     return verdict.violation;
   }

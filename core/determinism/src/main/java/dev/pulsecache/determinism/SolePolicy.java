@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the hooks that a JVM's only {@link CodePolicy} makes redundant, such as those of its
- * trusted calls. A server has one policy. The constructor of a second one restores these hooks,
- * also in compiled code, before any run can have that policy. Thread-safe.
+ * trusted calls, if its write policy does too. A server has one policy. The constructor of a second
+ * one restores these hooks, also in compiled code, before any run can have that policy.
+ * Thread-safe.
  */
 final class SolePolicy {
   private static final SwitchPoint IS_SOLE = new SwitchPoint();
@@ -29,7 +30,10 @@ final class SolePolicy {
   /** Returns {@code hook}, disabled while the only policy is one that {@code isTrusted} accepts. */
   static MethodHandle guardHook(MethodHandle hook, Predicate<CodePolicy> isTrusted) {
     CodePolicy policy = firstPolicy;
-    return policy != null && !IS_SOLE.hasBeenInvalidated() && isTrusted.test(policy)
+    return policy != null
+            && !IS_SOLE.hasBeenInvalidated()
+            && isTrusted.test(policy)
+            && (policy.writePolicy == null || isTrusted.test(policy.writePolicy))
         ? IS_SOLE.guardWithTest(MethodHandles.empty(hook.type()), hook)
         : hook;
   }

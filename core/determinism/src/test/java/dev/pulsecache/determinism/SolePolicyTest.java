@@ -36,6 +36,13 @@ class SolePolicyTest {
 
     public static void main(String[] arguments) {
       ApplicationCode.addOrganization(Handler.class);
+      if (arguments.length > 0) {
+        var trustedCalls = TrustedCalls.parse(Profile.JAVA_HANDLER, List.of(arguments));
+        var policy = new CodePolicy(Profile.JAVA_HANDLER, trustedCalls, TrustedCalls.NONE);
+        System.out.println(listViolations(policy, COMPILATION_RUN_COUNT));
+        System.out.println(listViolations(policy.getWritePolicy(), 1));
+        return;
+      }
       CodePolicy first =
           createPolicy(
               "java.lang.System.nanoTime",
@@ -65,22 +72,35 @@ class SolePolicyTest {
 
   @Test
   void secondPolicyRestoresHooksOfCompiledCode() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-javaagent:" + ApplicationCode.getAgentJar(),
-                "-Xbatch",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Program.class.getName())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).lines())
+    assertThat(runProgram())
         .containsExactly(
             "[java.lang.Runtime.freeMemory]",
             "[" + PREFIX + "$Handler$Settings.offsetNs, java.lang.System.nanoTime]",
             "[java.lang.Runtime.freeMemory]");
+  }
+
+  @Test
+  void keepsHooksThatOnlyTheWritePolicyNeeds() throws Exception {
+    assertThat(runProgram("java.lang.**", PREFIX + ".Handler.Settings.*"))
+        .satisfiesExactly(
+            readViolations -> assertThat(readViolations).isEqualTo("[]"),
+            writeViolations ->
+                assertThat(writeViolations).contains("offsetNs", "nanoTime", "freeMemory"));
+  }
+
+  private static List<String> runProgram(String... arguments) throws Exception {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-javaagent:" + ApplicationCode.getAgentJar(),
+            "-Xbatch",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Program.class.getName());
+    builder.command().addAll(List.of(arguments));
+    Process process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).isZero();
+    return output.lines().toList();
   }
 }

@@ -45,6 +45,7 @@ public final class ApplicationRegistry implements Registry {
   private @Nullable Authenticator authenticator;
 
   private final List<String> trustedCalls = new ArrayList<>();
+  private final List<String> effectFreeCalls = new ArrayList<>();
 
   private ApplicationRegistry(Map<String, String> settings) {
     this.settings = settings;
@@ -68,7 +69,7 @@ public final class ApplicationRegistry implements Registry {
     ApplicationCode.addOrganization(application.getClass());
     ApplicationRegistry registry = load(application, settings);
     registry.trustedCalls.addAll(0, trustedCalls);
-    registry.addChecks(createPolicy(registry.trustedCalls));
+    registry.addChecks(registry.createPolicy());
     return registry;
   }
 
@@ -88,7 +89,7 @@ public final class ApplicationRegistry implements Registry {
     Handler<HandlerContext, Q, R> handler =
         binding.endpoint() instanceof ReadEndpoint
             ? CheckedHandler.create(policy, binding.handler(), binding.endpoint())
-            : new CheckedWriteHandler<>(policy, binding.handler());
+            : new CheckedWriteHandler<>(policy.getWritePolicy(), binding.handler());
     return new EndpointBinding<>(binding.endpoint(), handler, binding.isRerunnable());
   }
 
@@ -97,10 +98,19 @@ public final class ApplicationRegistry implements Registry {
     trustedCalls.addAll(List.of(members));
   }
 
-  private static CodePolicy createPolicy(List<String> trustedCalls) {
+  @Override
+  public void addEffectFreeCalls(String... members) {
+    effectFreeCalls.addAll(List.of(members));
+  }
+
+  private CodePolicy createPolicy() {
     try {
-      return new CodePolicy(
-          Profile.JAVA_HANDLER, TrustedCalls.parse(Profile.JAVA_HANDLER, trustedCalls));
+      var trusted = TrustedCalls.parse(Profile.JAVA_HANDLER, trustedCalls);
+      var effectFree = TrustedCalls.parse("addEffectFreeCalls", effectFreeCalls);
+      return bindings.values().stream()
+              .allMatch(binding -> binding.endpoint() instanceof ReadEndpoint)
+          ? new CodePolicy(Profile.JAVA_HANDLER, trusted)
+          : new CodePolicy(Profile.JAVA_HANDLER, trusted, effectFree);
     } catch (IllegalArgumentException e) {
       throw new InvalidInputException(String.valueOf(e.getMessage()));
     }

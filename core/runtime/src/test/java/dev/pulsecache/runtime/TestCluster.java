@@ -103,6 +103,10 @@ final class TestCluster implements AutoCloseable {
     publishConfig();
   }
 
+  void addApplication(Application application) {
+    applications.add(application);
+  }
+
   /** Checks the handlers like a user's. By default, they may use latches and counters. */
   void checkHandlers(String... trustedCalls) {
     this.trustedCalls = List.of(trustedCalls);

@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteOutcomeTest {
   @AutoClose private final TestCluster cluster = new TestCluster();
@@ -105,9 +106,6 @@ class WriteOutcomeTest {
   @PulseConstant private static final StringBuilder PAYMENTS = new StringBuilder();
 
   @Test
-  @ExpectedToFail(
-      value = "A declaration for reads also hides a write handler's effect",
-      withExceptions = AssertionError.class)
   void failureAfterUseOfDeclaredObjectIsPartial() {
     cluster.checkHandlers();
     startCluster(
@@ -117,6 +115,47 @@ class WriteOutcomeTest {
         });
 
     assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, OUTCOME_UNKNOWN", "true, UNAVAILABLE"})
+  void onlyEffectFreeDeclarationCoversCallOfWrite(
+      boolean isEffectFree, Status expectedStatus, @TempDir Path directory) {
+    String file = directory.resolve("payments").toString();
+    cluster.checkHandlers("java.nio.file.**");
+    if (isEffectFree) {
+      cluster.addApplication(registry -> registry.addEffectFreeCalls("java.nio.file.**"));
+    }
+    startCluster(
+        (context, value) -> {
+          Files.writeString(Path.of(file), "payment");
+          return context.call(MIDDLE, value);
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(expectedStatus);
+  }
+
+  private static final class Order {
+    static final Order SHARED = new Order();
+    static int lastAmount;
+    int amount;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, UNAVAILABLE", "1, OUTCOME_UNKNOWN", "2, OUTCOME_UNKNOWN"})
+  void failureAfterAssignmentToSharedFieldIsPartial(int target, Status expectedStatus) {
+    cluster.checkHandlers();
+    startCluster(
+        (context, value) -> {
+          switch (value) {
+            case 0 -> new Order().amount = value;
+            case 1 -> Order.SHARED.amount = value;
+            default -> Order.lastAmount = value;
+          }
+          return context.call(MIDDLE, value);
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, target)).isEqualTo(expectedStatus);
   }
 
   @Test

@@ -11,16 +11,19 @@ final class TrustedCalls {
 
   static void declareTrustedCalls(Registry registry) {
     // The workload and its schema are constant, and a handler that draws a number is uncacheable.
-    registry.addTrustedCalls(
-        "dev.pulsecache.workload.**",
-        "dev.pulsecache.checker.history.**",
-        HandlerEnvironment.class.getName() + ".**",
-        CpuWork.class.getName() + ".*",
-        TtlCache.class.getName() + ".**",
-        // The runtime reads the clock that injects faults on a handler's thread.
-        "dev.pulsecache.bench.process.**",
-        PutLog.class.getName() + ".**",
-        PutFunction.class.getName() + ".capturedSlots",
-        WorkloadSchema.class.getName() + ".*");
+    String[] members = {
+      "dev.pulsecache.workload.**",
+      "dev.pulsecache.checker.history.**",
+      HandlerEnvironment.class.getName() + ".**",
+      CpuWork.class.getName() + ".*",
+      TtlCache.class.getName() + ".**",
+      // The runtime reads the clock that injects faults on a handler's thread.
+      "dev.pulsecache.bench.process.**",
+      PutLog.class.getName() + ".**",
+      PutFunction.class.getName() + ".capturedSlots",
+      WorkloadSchema.class.getName() + ".*"
+    };
+    registry.addTrustedCalls(members);
+    registry.addEffectFreeCalls(members);
   }
 }

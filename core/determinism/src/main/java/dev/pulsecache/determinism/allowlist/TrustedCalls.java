@@ -36,6 +36,11 @@ public final class TrustedCalls {
    * @throws IllegalArgumentException if one is malformed; the message names setting and value
    */
   public static TrustedCalls parse(Profile profile, List<String> patterns) {
+    return parse(profile.settingName, patterns);
+  }
+
+  /** Like {@link #parse(Profile, List)}, for the patterns of {@code settingName}. */
+  public static TrustedCalls parse(String settingName, List<String> patterns) {
     List<Declaration> declarations = new ArrayList<>();
     for (String pattern : patterns) {
       try {
@@ -43,7 +48,7 @@ public final class TrustedCalls {
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "%s[%d] is \"%s\", but %s"
-                .formatted(profile.settingName, declarations.size(), pattern, e.getMessage()),
+                .formatted(settingName, declarations.size(), pattern, e.getMessage()),
             e);
       }
     }
