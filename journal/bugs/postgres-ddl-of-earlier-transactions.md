@@ -25,4 +25,21 @@
   without the fix. The first replaces the case of `trackingOfFirstTableWaitsForOpenDdl` that expected the deleted wait, and also checks the answer.
 - **Cost:** A session that stays in one transaction from before the first `install` prevents all hits. DDL takes one more lock for each table or view. Each
   analysis reads `pg_locks` once more; a hit or a known statement pays nothing. Any role can take such an advisory lock, and so keep new statements from being cached.
-- **Remainder:** A program that installs and tracks in one transaction of its own does not record the transactions that begin between `installSchema` and its commit.
+
+## An installation inside a longer transaction
+
+`install` recorded the open transactions before and just after its own statement. That missed those that began before a caller's own `COMMIT`, or before an installer that then crashed had run its second statement.
+
+- **Fix:** The installation leaves a row in `pulse.unrecorded_installations`, and no statement is analyzed while that exists. It is replaced by the list of open transactions once the installer's lock has gone:
+  by the installer's next statement, or else by a service's next renewal of the lease. The recording before the commit is deleted.
+- **Rejected:** A deferred trigger still runs before the commit. Refusing a connection without auto-commit would break migrations that install the schema. Recording when a cluster first binds would
+  wait for transactions that began long after the installation.
+- **Test:** `SchemaMigrationTest.cachesNothingWhileTransactionFromBeforeCommitOfInstallationIsOpen`
+
+## A prepared transaction and a restart
+
+A model tester prepared DDL before `install`, and restarted the server. Caching began, and `COMMIT PREPARED` left stale hits, because a restart replaces the recorded virtual ids.
+
+- **Fix:** No statement is analyzed while the database has a prepared transaction from before the restart. Its id or time cannot show whether it began before the installation.
+- **Test:** `SchemaMigrationTest.cachesNothingWhileDdlFromBeforeInstallationStaysPreparedAcrossCrash`
+- **Cost:** After a restart, any such transaction prevents caching until it is resolved. The miss says so.

@@ -21,8 +21,6 @@ public final class PostgresSchema {
   private static final int VERSION = Session.SCHEMA_VERSION;
   private static final int MIN_USABLE_VERSION = 4;
   private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
-  private static final String IS_DDL_TRACKED_SQL =
-      "EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'pulse_ddl_end' AND evtenabled = 'A')";
   private static final List<String> SCRIPT_NAMES =
       List.of(
           "schema.sql",
@@ -122,18 +120,13 @@ public final class PostgresSchema {
           "the schema pulse has version %d, but this release supports only %d"
               .formatted(version, VERSION));
     }
-    String recordingSql =
-        Connections.queryBoolean(connection, IS_DDL_TRACKED_SQL)
-            ? ""
-            : "SELECT pulse.record_earlier_transactions();";
     // One block is one transaction, even in auto-commit mode.
     String script =
-        SCRIPT_NAMES.stream().map(PostgresSchema::readScript).collect(Collectors.joining())
-            + recordingSql;
+        SCRIPT_NAMES.stream().map(PostgresSchema::readScript).collect(Collectors.joining());
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("DO $block$ BEGIN EXECUTE $script$" + script + "$script$; END $block$");
-      statement.execute(recordingSql); // Further transactions may have begun during the commit.
+      statement.execute("SELECT pulse.record_earlier_transactions()");
     } catch (SQLException e) {
       throw describeInstallationFailure(e);
     }
@@ -163,6 +156,9 @@ public final class PostgresSchema {
     // A restore from "pg_dump --schema-only" leaves the tables empty.
     return version >= MIN_USABLE_VERSION
         && version <= VERSION
+        && Connections.queryBoolean(
+            connection,
+            "num_nulls(to_regclass('pulse.installation'), to_regclass('pulse.binding'), to_regclass('pulse.tracked_tables')) = 0")
         && Connections.queryBoolean(
             connection, "EXISTS (SELECT FROM pulse.installation, pulse.binding)");
   }

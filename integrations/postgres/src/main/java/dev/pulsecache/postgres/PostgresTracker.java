@@ -259,7 +259,7 @@ public final class PostgresTracker implements AutoCloseable {
       return new QueryTracker(
           getMonitor(StoreClient.fromContext(context)),
           analyzer,
-          context.getStore(),
+          IntegrationContext.of(context),
           queries,
           query);
     } catch (IllegalStateException e) {

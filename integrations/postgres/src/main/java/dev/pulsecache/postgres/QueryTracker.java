@@ -19,6 +19,7 @@ import dev.pulsecache.postgres.sql.QueryText;
 import dev.pulsecache.postgres.store.SourceRecord;
 import dev.pulsecache.postgres.store.WriteIntent;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.store.client.ExternalKeys;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -49,6 +50,7 @@ final class QueryTracker {
   private final DatabaseMonitor monitor;
   private final QueryAnalyzer analyzer;
   private final StoreReader store;
+  private final long deadlineNs;
   private final InternalQueries queries;
   private final QueryText query;
   private final Map<Integer, List<Value>> valuesByRowSet = new HashMap<>();
@@ -61,12 +63,13 @@ final class QueryTracker {
   QueryTracker(
       DatabaseMonitor monitor,
       QueryAnalyzer analyzer,
-      StoreReader store,
+      IntegrationContext context,
       InternalQueries queries,
       QueryText query) {
     this.monitor = monitor;
     this.analyzer = analyzer;
-    this.store = store;
+    this.store = context.getStore();
+    this.deadlineNs = context.getDeadlineNs();
     this.queries = queries;
     this.query = query;
   }
@@ -77,6 +80,11 @@ final class QueryTracker {
       monitor.store.checkReadable();
       return obtainGrantsInSession(isExternal);
     } catch (ServiceException | IllegalStateException e) { // The latter if the run has ended.
+      if (monitor.store.isExpiring(deadlineNs)) {
+        throw new UncacheableException(
+            UnsavedReason.UNTRACKED_INPUT,
+            "the query began after the run's deadline, which request_timeout limits");
+      }
       throw new UncacheableException(
           UnsavedReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (UncacheableException e) {
@@ -135,7 +143,7 @@ final class QueryTracker {
       CallFuture<?> schema =
           store.getAsync(ExternalKeys.KEYS.getKey(database.sourceId(), WriteIntent.SCHEMA_KEY));
       // DDL revokes the grant of the schema key.
-      boolean wereGrantsHeld = monitor.store.joinReads(List.of(sourceRecord, schema));
+      boolean wereGrantsHeld = monitor.store.joinReads(List.of(sourceRecord, schema), deadlineNs);
       monitor.store.instance.labelRead(schema, () -> "PostgreSQL schema");
 
       var key =
@@ -286,7 +294,7 @@ final class QueryTracker {
         (key, label) ->
             labelsByRead.put(store.getAsync(ExternalKeys.KEYS.getKey(sourceId, key)), label));
     labelsByKey.clear();
-    monitor.store.joinReads(List.copyOf(labelsByRead.keySet()));
+    monitor.store.joinReads(List.copyOf(labelsByRead.keySet()), deadlineNs);
     labelsByRead.forEach(monitor.store.instance::labelRead);
   }
 }

@@ -181,6 +181,8 @@ DO $$
 DECLARE
   command text;
 BEGIN
+  INSERT INTO pulse.unrecorded_installations SELECT xid(pg_current_xact_id())
+    WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'pulse_ddl_end' AND evtenabled = 'A');
   DROP EVENT TRIGGER IF EXISTS pulse_ddl_start;
   DROP EVENT TRIGGER IF EXISTS pulse_ddl_end;
   DROP EVENT TRIGGER IF EXISTS pulse_ddl_drop;
@@ -214,7 +216,7 @@ UPDATE pulse.installation SET schema_version = pg_current_xact_id();
 
 GRANT USAGE ON SCHEMA pulse TO PUBLIC;
 GRANT SELECT ON pulse.installation, pulse.binding, pulse.tracked_tables, pulse.earlier_transactions,
-  pulse.generation, pulse.lease_holder, pulse.lease_start TO PUBLIC;
+  pulse.unrecorded_installations, pulse.generation, pulse.lease_holder, pulse.lease_start TO PUBLIC;
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pulse TO PUBLIC;
 
 SET LOCAL search_path TO DEFAULT;

@@ -52,6 +52,7 @@ DECLARE
 BEGIN
   PERFORM pulse.check_service_role();
   LOCK pulse.generation_lock IN SHARE UPDATE EXCLUSIVE MODE;
+  PERFORM pulse.record_earlier_transactions();
   -- A clock that was set back must not extend the lease without a bound.
   PERFORM setval('pulse.lease_start', pulse.get_clock_ms()) FROM pulse.lease_start
     WHERE last_value > pulse.get_clock_ms();

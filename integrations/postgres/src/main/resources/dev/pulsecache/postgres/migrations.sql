@@ -5,14 +5,28 @@
 -- skip them, because a session notices new event triggers only when it next takes a lock.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.earlier_transactions (start_id bigint, virtual_id text);
 
--- Only the workers of autovacuum have no role.
-CREATE OR REPLACE FUNCTION pulse.record_earlier_transactions() RETURNS void LANGUAGE sql
-SET search_path = pg_catalog, pg_temp AS $$
-  INSERT INTO pulse.earlier_transactions SELECT pulse.get_start_id(), virtualtransaction FROM pg_locks
-  WHERE locktype = 'virtualxid' AND pid IN (SELECT pid FROM pg_stat_activity
-      WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid())
-    OR transactionid IN (SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
-$$;
+-- The transactions that created the event triggers, until the earlier ones have been recorded.
+CREATE UNLOGGED TABLE IF NOT EXISTS pulse.unrecorded_installations (transaction_id xid);
+
+-- Runs after an installation, and with each renewal of the lease in case the installer could not.
+-- The installer's lock outlasts both its commit and its notice to other sessions.
+CREATE OR REPLACE FUNCTION pulse.record_earlier_transactions() RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pulse.unrecorded_installations) THEN
+    RETURN;
+  END IF;
+  DELETE FROM pulse.unrecorded_installations
+    WHERE NOT EXISTS (SELECT FROM pg_locks WHERE transactionid = transaction_id);
+  IF FOUND THEN
+    PERFORM pg_stat_clear_snapshot();
+    -- Only the workers of autovacuum have no role.
+    INSERT INTO pulse.earlier_transactions SELECT pulse.get_start_id(), virtualtransaction FROM pg_locks
+      WHERE locktype = 'virtualxid' AND pid IN (SELECT pid FROM pg_stat_activity
+          WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid())
+        OR transactionid IN (SELECT transaction FROM pg_prepared_xacts WHERE database = current_database());
+  END IF;
+END $$;
 
 -- Shows other sessions the name and schema of a relation that this transaction has not committed.
 CREATE OR REPLACE FUNCTION pulse.try_lock_name(name name, namespace oid) RETURNS boolean LANGUAGE sql
@@ -22,11 +36,18 @@ RETURN pg_try_advisory_xact_lock_shared(hashname(name), namespace::int);
 CREATE OR REPLACE FUNCTION pulse.find_open_migration() RETURNS text LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
+  IF EXISTS (SELECT FROM pulse.unrecorded_installations) THEN
+    RETURN 'the schema pulse has just been installed';
+  END IF;
   RETURN (WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
     SELECT format('%s has an open transaction that %s', coalesce('process ' || pid, 'pg_prepared_xacts'), cause) FROM (
       SELECT pid, 'began before the schema pulse was installed'
         FROM locks JOIN pulse.earlier_transactions ON virtual_id = virtualtransaction
         WHERE locktype IN ('virtualxid', 'transactionid') AND start_id = pulse.get_start_id()
+      -- A restart replaces the virtual id of a prepared transaction, and a crash erases the record.
+      UNION ALL SELECT pid, 'was prepared before the server restarted' FROM locks
+        WHERE starts_with(virtualtransaction, '-1/')
+          AND transactionid IN (SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
       UNION ALL SELECT pid, format('could hide %I with a relation of that name', relname)
         FROM locks, pulse.list_cacheable_relations() JOIN pg_class ON oid = id
         WHERE (locktype, objsubid, classid) = ('advisory', 2, hashname(relname)::oid) AND objid <> relnamespace

@@ -35,10 +35,10 @@ CREATE OR REPLACE FUNCTION pulse.generate_id() RETURNS bigint LANGUAGE sql
 RETURN uuid_hash_extended(gen_random_uuid(), 0);
 
 -- One row, for readers.
-CREATE TABLE IF NOT EXISTS pulse.installation AS SELECT pulse.generate_id() AS source_id;
+CREATE TABLE IF NOT EXISTS pulse.installation AS SELECT pulse.generate_id() AS source_id WITH NO DATA;
 
 -- One row, for writers: the cluster whose barrier a commit must pass.
-CREATE TABLE IF NOT EXISTS pulse.binding AS SELECT NULL::bigint AS cluster_id, true AS is_enforced;
+CREATE TABLE IF NOT EXISTS pulse.binding AS SELECT NULL::bigint AS cluster_id, true AS is_enforced WITH NO DATA;
 
 CREATE TABLE IF NOT EXISTS pulse.tracked_tables (
   relation regclass PRIMARY KEY,
@@ -46,10 +46,14 @@ CREATE TABLE IF NOT EXISTS pulse.tracked_tables (
   column_names text[] NOT NULL
 );
 
--- ALTER TABLE would block every tracked query and commit, even if it changed nothing.
+CREATE OR REPLACE FUNCTION pulse.has_column(relation regclass, column_name name) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname) = (relation, column_name));
+
+-- ALTER TABLE would block every tracked query and commit, even if it changed nothing. Each table
+-- has its own condition, because it may have been dropped and just been created again.
 DO $$
 BEGIN
-  IF to_regprocedure('pulse.get_version()') IS NULL THEN
+  IF NOT pulse.has_column('pulse.installation', 'schema_version') THEN
     ALTER TABLE pulse.installation
       -- The last transaction that changed the schema or the tracking.
       ADD schema_version xid8 NOT NULL DEFAULT '0',
@@ -59,7 +63,11 @@ BEGIN
       -- The longest lease.duration of any instance that has cached.
       ADD lease_ms bigint NOT NULL DEFAULT 0,
       REPLICA IDENTITY FULL;
+  END IF;
+  IF (SELECT relreplident <> 'f' FROM pg_class WHERE oid = 'pulse.binding'::regclass) THEN
     ALTER TABLE pulse.binding REPLICA IDENTITY FULL;
+  END IF;
+  IF NOT pulse.has_column('pulse.tracked_tables', 'signature') THEN
     -- The names, types and collations of the key columns for which the row trigger was generated,
     -- followed by the result of format_composite_keys.
     ALTER TABLE pulse.tracked_tables ADD signature text;
@@ -69,14 +77,14 @@ END $$;
 -- Before version 4, a data-only restore could add a second row. The strictest binding stays.
 DO $$
 BEGIN
-  IF to_regclass('pulse.installation_single_row') IS NULL THEN
+  IF to_regclass('pulse.installation_single_row') IS NULL OR to_regclass('pulse.binding_single_row') IS NULL THEN
     DELETE FROM pulse.binding WHERE ctid <> (
       SELECT ctid FROM pulse.binding ORDER BY is_enforced DESC, cluster_id IS NULL, ctid LIMIT 1);
     DELETE FROM pulse.installation WHERE ctid <> (
-      SELECT kept.ctid FROM pulse.installation AS kept, pulse.binding
+      SELECT kept.ctid FROM pulse.installation AS kept LEFT JOIN pulse.binding ON true
       ORDER BY kept.cluster_id IS DISTINCT FROM binding.cluster_id, is_detached = is_enforced, lease_ms DESC, kept.ctid
       LIMIT 1);
-    CREATE UNIQUE INDEX installation_single_row ON pulse.installation ((true));
+    CREATE UNIQUE INDEX IF NOT EXISTS installation_single_row ON pulse.installation ((true));
     CREATE UNIQUE INDEX IF NOT EXISTS binding_single_row ON pulse.binding ((true));
   END IF;
 END $$;
@@ -84,6 +92,8 @@ END $$;
 -- A database that was restored from "pg_dump --schema-only" has the tables without their rows.
 INSERT INTO pulse.binding SELECT (SELECT cluster_id FROM pulse.installation), true
   WHERE NOT EXISTS (SELECT FROM pulse.binding);
+-- A cluster has another id for each source_id.
+UPDATE pulse.binding SET cluster_id = NULL WHERE NOT EXISTS (SELECT FROM pulse.installation);
 -- No store covers an advanced generation of a new source_id, and TRUNCATE keeps the sequences.
 SELECT setval(seqrelid, seqstart, false) FROM pg_sequence
   WHERE seqrelid IN (to_regclass('pulse.generation'), to_regclass('pulse.service_key_hash'))

@@ -48,6 +48,20 @@ CREATE OR REPLACE FUNCTION pulse.is_trackable(target regclass) RETURNS boolean L
   FROM pulse.list_relations(target) AS member JOIN pg_catalog.pg_class ON oid = member
 $$;
 
+-- Returns whether source, the body of a row trigger's function, emits the keys of a column.
+CREATE OR REPLACE FUNCTION pulse.has_row_key(source text, column_name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN strpos(source, 'NEW."' || replace(column_name, '"', '""') || '" ') > 0;
+
+-- Returns whether the row trigger has another table_key than its table, or lacks one of its key
+-- columns. A data-only restore of pulse.tracked_tables causes that.
+CREATE OR REPLACE FUNCTION pulse.has_foreign_trigger(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pulse.tracked_tables
+      JOIN pg_catalog.pg_trigger ON tgrelid = relation JOIN pg_catalog.pg_proc ON pg_proc.oid = tgfoid
+    WHERE relation = target AND tgname = 'pulse_rows' AND tgparentid = 0
+      AND (proname <> 'record_rows_' || to_hex(table_key) OR EXISTS (SELECT FROM unnest(column_names) AS name
+             WHERE NOT pulse.has_row_key(prosrc, name))))
+$$;
+
 -- Returns why changes of the rows of target might go unnoticed, or NULL.
 CREATE OR REPLACE FUNCTION pulse.find_table_problem(target regclass) RETURNS text
 LANGUAGE sql STABLE SET jit = off AS $$
@@ -59,6 +73,8 @@ LANGUAGE sql STABLE SET jit = off AS $$
                  WHERE (SELECT count(*) FROM pg_catalog.pg_trigger WHERE tgrelid = member
                           AND tgname IN ('pulse_rows', 'pulse_truncate') AND tgenabled = 'A') < 2) THEN
       format('a trigger of %s is missing or disabled; run "pulse postgres track"', root)
+    WHEN pulse.has_foreign_trigger(root) THEN
+      format('the row of %s in pulse.tracked_tables is that of another database; run "pulse postgres install"', root)
     END
   FROM pulse.find_tracked_ancestor(target) AS root
 $$;
@@ -195,7 +211,10 @@ DECLARE
 BEGIN
   FOR dropped_key IN DELETE FROM pulse.tracked_tables
       WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) RETURNING table_key LOOP
-    EXECUTE format('DROP FUNCTION IF EXISTS pulse.record_rows_%s', to_hex(dropped_key));
+    -- pg_restore --clean creates the table again, with its triggers.
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = to_regproc('pulse.record_rows_' || to_hex(dropped_key))) THEN
+      EXECUTE format('DROP FUNCTION IF EXISTS pulse.record_rows_%s', to_hex(dropped_key));
+    END IF;
   END LOOP;
   PERFORM pulse.refresh_columns(relation, '{}') FROM pulse.tracked_tables;
   PERFORM pulse.enable_triggers(member, table_key)
@@ -225,10 +244,13 @@ BEGIN
 END $$;
 
 -- A restore from "pg_dump --schema-only" has the triggers, but not their rows in pulse.tracked_tables.
+-- After a data-only restore, those rows can have other keys than the triggers.
 CREATE OR REPLACE FUNCTION pulse.restore_tracked_tables() RETURNS void LANGUAGE sql AS $$
+  DELETE FROM pulse.tracked_tables WHERE pulse.has_foreign_trigger(relation) AND NOT EXISTS (
+    SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relation AND tgfoid = to_regproc('pulse.record_rows_' || to_hex(table_key)));
   INSERT INTO pulse.tracked_tables (relation, table_key, column_names)
   SELECT tgrelid, ('x' || lpad(substring(proname FROM '[^_]+$'), 16, '0'))::bit(64)::bigint, ARRAY(
-      SELECT name FROM pulse.list_hashable_columns(tgrelid) WHERE strpos(prosrc, 'NEW."' || replace(name, '"', '""') || '" ') > 0)
+      SELECT name FROM pulse.list_hashable_columns(tgrelid) WHERE pulse.has_row_key(prosrc, name))
     FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc ON pg_proc.oid = tgfoid
     WHERE tgname = 'pulse_rows' AND tgparentid = 0 AND pronamespace = 'pulse'::regnamespace
       AND proname ~ '^record_rows_[0-9a-f]+$' AND tgrelid NOT IN (SELECT relation FROM pulse.tracked_tables)
@@ -265,6 +287,9 @@ BEGIN
   INSERT INTO pulse.tracked_tables (relation, column_names) VALUES (target, '{}') ON CONFLICT DO NOTHING;
   key := (pulse.get_tracked_table(target)).table_key;
   PERFORM pulse.refresh_columns(target, added_columns || pulse.list_indexed_columns(target));
+  IF pulse.has_foreign_trigger(target) THEN
+    PERFORM pulse.generate_row_function(target);
+  END IF;
   EXECUTE format(
     'CREATE OR REPLACE TRIGGER pulse_rows AFTER INSERT OR UPDATE OR DELETE ON %s '
     'FOR EACH ROW EXECUTE FUNCTION pulse.record_rows_%s()', target, to_hex(key));

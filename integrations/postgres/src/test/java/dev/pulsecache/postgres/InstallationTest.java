@@ -260,6 +260,76 @@ final class InstallationTest extends TrackerTestBase {
     assertFresh(new Query("SELECT units FROM stock"), "7", "TRUNCATE stock_1", "none");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "pulse.installation | install",
+        "pulse.binding | install",
+        "pulse.commit_guard | install",
+        "pulse.tracked_tables | track",
+        "pulse.installation, pulse.binding, pulse.tracked_tables, pulse.earlier_transactions | track"
+      })
+  void repairsDroppedTables(String tables, String command) throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(
+        connection,
+        TestSql.DEFER_DEADLOCK_CHECK
+            + """
+            BEGIN; SET LOCAL pulse.is_installing = on; LOCK pulse.installation;
+            ALTER EVENT TRIGGER pulse_ddl_drop DISABLE;
+            DROP TABLE %s CASCADE;
+            ALTER EVENT TRIGGER pulse_ddl_drop ENABLE ALWAYS; COMMIT
+            """
+                .formatted(tables));
+
+    if (command.equals("install")) {
+      PostgresSchema.installSchema(connection);
+    } else {
+      PostgresSchema.trackSchema(connection, "public");
+    }
+
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    commitSql("UPDATE prices SET cents = 7 WHERE id = 2");
+    assertFresh(createPriceQuery(2), "7", "UPDATE prices SET cents = 5", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "table_key = 7 | install",
+        "table_key = 7 | track",
+        "column_names = array_append(column_names, 'cents') | install"
+      })
+  void cachesNothingUntilRestoredRowOfTableIsRepaired(String assignment, String command)
+      throws SQLException {
+    commitSql(
+        "UPDATE pulse.tracked_tables SET " + assignment + "; SELECT pulse.mark_schema_changed()");
+    var query = new Query("SELECT id FROM prices WHERE cents = 100");
+    assertUncacheable(query, "1", UnsavedReason.UNTRACKED_TABLE);
+
+    if (command.equals("install")) {
+      PostgresSchema.installSchema(connection);
+    } else {
+      PostgresSchema.trackTable(connection, "prices", List.of());
+    }
+
+    assertFresh(query, "1", "UPDATE prices SET cents = 5 WHERE id = 1", "none");
+    assertFresh(createPriceQuery(1), "5", "TRUNCATE prices", "none");
+  }
+
+  /** "pg_restore --clean" of a dump without the schema gives the table another oid. */
+  @Test
+  void repairsTableThatWasCreatedAgainWithItsTriggers() throws SQLException {
+    executeSql(connection, "UPDATE pulse.tracked_tables SET relation = 1");
+
+    PostgresSchema.installSchema(connection);
+
+    assertFresh(createPriceQuery(1), "100", "UPDATE prices SET cents = 5", "5");
+  }
+
   /** Unlike a restore, TRUNCATE keeps the generation that the cluster has advanced. */
   @Test
   void repairsTruncationOfSchemaInUse() throws SQLException {

@@ -200,6 +200,22 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
   }
 
   /** Each changed row has either the shop or the item of the row that {@code source} selects. */
+  @Test
+  @ExpectedToFail(
+      value = "Any role can take the lock that marks an open migration",
+      withExceptions = AssertionError.class)
+  void cachesWhileAdvisoryLockOfTableNameIsHeld() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN; SELECT pulse.try_lock_name('prices', 0)");
+    var query = new Query("SELECT category FROM prices WHERE id = 2");
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      runQuery(query);
+    }
+
+    assertThat(isCached(query)).isTrue();
+  }
+
   private void assertDependsOnShopAndItem(String keySql, String source) throws SQLException {
     executeSql(
         connection,

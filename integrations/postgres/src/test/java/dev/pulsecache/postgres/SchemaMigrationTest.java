@@ -333,6 +333,43 @@ final class SchemaMigrationTest extends TrackerTestBase {
     assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("glum");
   }
 
+  @Test
+  void cachesNothingWhileTransactionFromBeforeCommitOfInstallationIsOpen() throws SQLException {
+    commitSql("CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE prices ADD mood mood DEFAULT 'sad'");
+    commitSql(TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA pulse CASCADE");
+    try (Connection installer = server.openConnection()) {
+      installer.setAutoCommit(false);
+      PostgresSchema.trackTable(installer, "prices", List.of());
+      executeSql(connection, "BEGIN; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'");
+      installer.commit();
+    }
+    int script = addQueryScript(tracker, "SELECT mood FROM prices WHERE id = 1");
+
+    assertMissMessage(script, "began before the schema pulse was installed");
+    executeSql(connection, "COMMIT");
+
+    assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("glum");
+  }
+
+  @Test
+  void cachesNothingWhileDdlFromBeforeInstallationStaysPreparedAcrossCrash() throws Exception {
+    commitSql("CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE prices ADD mood mood DEFAULT 'sad'");
+    commitSql(TestSql.DEFER_DEADLOCK_CHECK + "DROP SCHEMA pulse CASCADE");
+    executeSql(
+        connection,
+        "BEGIN; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'; PREPARE TRANSACTION 'migration'");
+    PostgresSchema.trackTable(connection, "prices", List.of());
+    server.crashAndRestart();
+    connection = server.openConnection();
+    int script = addQueryScript(tracker, "SELECT mood FROM prices WHERE id = 1");
+
+    try (AutoCloseable _ = () -> executeSql(connection, "COMMIT PREPARED 'migration'")) {
+      assertMissMessage(script, "was prepared before the server restarted");
+    }
+
+    assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("glum");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

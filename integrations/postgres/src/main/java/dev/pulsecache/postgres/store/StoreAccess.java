@@ -119,15 +119,17 @@ public final class StoreAccess {
   /**
    * Waits for grants, or opens the breaker and throws {@link ServiceException}.
    *
+   * @param deadlineNs that of the reads' request. Its end says nothing about the store.
    * @return whether the instance held all of them already
    */
   @CanIgnoreReturnValue
-  public boolean joinReads(List<? extends CallFuture<?>> reads) {
-    return joinReads(reads, this::checkReadable);
+  public boolean joinReads(List<? extends CallFuture<?>> reads, long deadlineNs) {
+    return joinReads(reads, deadlineNs, this::checkReadable);
   }
 
   @CanIgnoreReturnValue
-  private boolean joinReads(List<? extends CallFuture<?>> reads, Runnable periodicCheck) {
+  private boolean joinReads(
+      List<? extends CallFuture<?>> reads, long deadlineNs, Runnable periodicCheck) {
     long startNs = getMonotonicNs();
     try {
       Future<?> completion = instance.observeCalls(reads);
@@ -145,12 +147,18 @@ public final class StoreAccess {
     } catch (ServiceException e) {
       // The deadline of a probe's call ends just before READ_TIMEOUT_NS.
       if (e.getKind() != ServiceException.Kind.OVERLOADED
+          && !isExpiring(deadlineNs)
           && failingSinceNs.compareAndSet(NOT_FAILING, startNs)
           && getMonotonicNs() - startNs >= READ_TIMEOUT_NS / 2) {
         readsPausedUntilNs = getMonotonicNs() + READ_PAUSE_NS;
       }
       throw e;
     }
+  }
+
+  /** Returns whether calls with the deadline {@code deadlineNs} may fail for lack of time. */
+  public boolean isExpiring(long deadlineNs) {
+    return getMonotonicNs() + CHECK_INTERVAL_NS >= deadlineNs;
   }
 
   /** Starts a call and waits for it, unless the store has been unavailable for too long. */
@@ -204,7 +212,8 @@ public final class StoreAccess {
     nextProbeNs = nowNs + PROBE_INTERVAL_NS;
     try {
       StoreWriter store = createStore(nowNs + READ_TIMEOUT_NS);
-      joinReads(List.of(store.getAsync(SourceRecord.TABLE.getKey(sourceId))), () -> {});
+      joinReads(
+          List.of(store.getAsync(SourceRecord.TABLE.getKey(sourceId))), Long.MAX_VALUE, () -> {});
     } catch (ServiceException e) {
       if (e.getKind() != ServiceException.Kind.OVERLOADED) {
         return;
