@@ -9,4 +9,12 @@
 - **Tests:** `TransparencyTest.sendsCookiesThatTheClientKeeps` and `dropsResultOfCallWithoutCookie`, with the JDK's client; both fail without the fix. They also passed once with Apache's, as did a check of
   `cookie-handling=disable`. Apache is not on the tests' class path, because Spring Boot would then select it for every test.
 - **Cost:** Once a service has set a cookie, results that call it through such a client are not cached. As without the cache, all users of that client share the cookie.
-- **Remainder:** Jetty's client, which was not tried.
+
+## Jetty, and requests with cookies of their own
+
+- **Symptom:** Jetty's client keeps cookies by default too, and they were lost. A model tester then showed that the jar added its cookies to a request that had its own `Cookie` header. Apache adds none,
+  so a user with an expired session got the account of the last user who had logged in.
+- **Fix:** Jetty's client gets a jar unless its store is the empty one. Each jar has its client's rule for such a request: the JDK prepends its cookies, Jetty adds a header, and Apache omits them.
+- **Tried:** One jar for each builder. That passed with `RestClient`, but lost Jetty's cookies with `WebClient`, whose builders share one client. The jar now belongs to the client.
+- **Tests:** `CookieJarTest` has the three rules, and `TransparencyTest.sendsCookiesThatTheClientKeeps` compares the JDK's with a service without the cache. That test passed once with Jetty on the class path.
+  The build has no test of how Apache's and Jetty's clients are recognized, since Spring Boot would select them for every test.

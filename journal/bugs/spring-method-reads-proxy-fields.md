@@ -10,3 +10,5 @@
 - **Later fix:** A final method that only the application's own code calls read an empty field too. Start-up now refuses it if it is public or package-private and in the application's code.
   A protected one is exempt, since a template method runs on the target, and so is a library's, such as the getters of a support class. Copying the other fields was rejected: a field that changes
   later would be silently outdated on the proxy. Code that reads a field of the proxy directly, or calls one of the exempt methods on it, still gets the empty value (`ProxiedControllerTest.readsFieldThroughProxy`).
+- **Third fix:** A model tester's private handler called `super.addVat()`, which no proxy can intercept, and a protected final `@Scheduled` method assigned the proxy's field. The check now follows
+  `invokespecial`, and counts `@Scheduled` as a callback. `ProxiedControllerTest.refusesMethodThatWouldRunOnProxy` has both.

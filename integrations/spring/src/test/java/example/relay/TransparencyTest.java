@@ -310,6 +310,11 @@ class TransparencyTest {
         }
       }
       assertThat(sendCall(cached, client, "/session", 0)).endsWith("c=3");
+      for (int index = 0; index < 2; index++) {
+        assertThat(sendGet(cached, "/cookies?cookie=d=4").body())
+            .as("beside the request's own cookies")
+            .isEqualToIgnoringWhitespace(sendGet(plain, "/cookies?cookie=d=4").body());
+      }
     }
   }
 

@@ -13,6 +13,9 @@ import io.netty.channel.epoll.EpollIoOps;
  * handler replaces an empty mask with {@code EPOLLET}, which selects no event either.
  */
 record NonEmptyMaskIoHandler(IoHandler delegate) implements IoHandler {
+  /** Spring Boot 4.0 selects a version of Netty without {@code EpollIoOps.NONE}. */
+  private static final IoOps EMPTY_MASK = EpollIoOps.valueOf(0);
+
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
     return new Registration(delegate.register(handle));
@@ -51,7 +54,7 @@ record NonEmptyMaskIoHandler(IoHandler delegate) implements IoHandler {
   private record Registration(IoRegistration delegate) implements IoRegistration {
     @Override
     public long submit(IoOps mask) {
-      return delegate.submit(mask.equals(EpollIoOps.NONE) ? EpollIoOps.EPOLLET : mask);
+      return delegate.submit(mask.equals(EMPTY_MASK) ? EpollIoOps.EPOLLET : mask);
     }
 
     @Override

@@ -3,16 +3,17 @@ package dev.pulsecache.springgrpc;
 import dev.pulsecache.bridge.EmbeddedInstance;
 import dev.pulsecache.grpc.FrameworkAdapter;
 import dev.pulsecache.grpc.PulseGrpc;
+import dev.pulsecache.spring.PulseEnabledCondition;
 import java.util.List;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
-import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.grpc.client.autoconfigure.GrpcClientProperties;
 import org.springframework.boot.grpc.server.autoconfigure.GrpcServerProperties;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
 import org.springframework.grpc.client.ClientInterceptorsConfigurer;
@@ -27,7 +28,7 @@ import org.springframework.grpc.server.service.GrpcServiceConfigurer;
       "org.springframework.boot.grpc.client.autoconfigure.GrpcClientAutoConfiguration",
       "org.springframework.boot.grpc.server.autoconfigure.GrpcServerAutoConfiguration"
     })
-@ConditionalOnBooleanProperty(name = "pulse.enabled", matchIfMissing = true)
+@Conditional(PulseEnabledCondition.class)
 public final class PulseGrpcAutoConfiguration {
   @Bean
   FrameworkAdapter pulseGrpcAdapter(@Qualifier("pulseInstance") EmbeddedInstance instance) {

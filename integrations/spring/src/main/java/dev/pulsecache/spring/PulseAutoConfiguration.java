@@ -2,7 +2,6 @@ package dev.pulsecache.spring;
 
 import dev.pulsecache.bridge.EmbeddedInstance;
 import dev.pulsecache.determinism.ApplicationCode;
-import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.spring.client.ClusterCalls;
 import dev.pulsecache.spring.client.Credentials;
@@ -30,13 +29,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import javax.sql.DataSource;
+import liquibase.integration.spring.SpringLiquibase;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.annotation.AnnotatedBeanDefinition;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
-import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
@@ -59,6 +59,7 @@ import org.springframework.boot.webclient.WebClientCustomizer;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
@@ -75,7 +76,7 @@ import org.springframework.util.function.SingletonSupplier;
 @AutoConfiguration(
     afterName =
         "org.springframework.cloud.autoconfigure.ConfigurationPropertiesRebinderAutoConfiguration")
-@ConditionalOnBooleanProperty(name = "pulse.enabled", matchIfMissing = true)
+@Conditional(PulseEnabledCondition.class)
 @EnableConfigurationProperties(PulseProperties.class)
 public final class PulseAutoConfiguration {
   @Bean
@@ -289,23 +290,46 @@ public final class PulseAutoConfiguration {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(FlywayConfigurationCustomizer.class)
   static class FlywayConfiguration {
-    /** With its own user or URL, Flyway has a data source that is no bean. */
     @Bean
-    FlywayConfigurationCustomizer pulseFlywayCustomizer(
-        EmbeddedNode node, PulseProperties properties, ApplicationContext context) {
+    FlywayConfigurationCustomizer pulseFlywayCustomizer(ApplicationContext context) {
       return configuration -> {
-        if (properties.dataSource() == null) {
-          return;
-        }
-        Object trackedDataSource = context.getBean(properties.dataSource());
-        PostgresTracker tracker = node.findTracker();
         DataSource dataSource = configuration.getDataSource();
-        if (!trackedDataSource.equals(dataSource)) {
-          configuration.dataSource(
-              DataSourcePostProcessor.wrapDataSource(dataSource, node, tracker));
+        DataSource tracked = trackMigrations(dataSource, context);
+        if (!tracked.equals(dataSource)) {
+          configuration.dataSource(tracked);
         }
       };
     }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(SpringLiquibase.class)
+  static class LiquibaseConfiguration {
+    @Bean
+    static BeanPostProcessor pulseLiquibasePostProcessor(ApplicationContext context) {
+      return new BeanPostProcessor() {
+        @Override
+        public Object postProcessBeforeInitialization(Object bean, String beanName) {
+          if (bean instanceof SpringLiquibase liquibase && liquibase.getDataSource() != null) {
+            liquibase.setDataSource(trackMigrations(liquibase.getDataSource(), context));
+          }
+          return bean;
+        }
+      };
+    }
+  }
+
+  /**
+   * With its own user or URL, a migration tool has a {@code dataSource} that is not the tracked
+   * bean.
+   */
+  private static DataSource trackMigrations(DataSource dataSource, ApplicationContext context) {
+    String trackedName = context.getBean(PulseProperties.class).dataSource();
+    if (trackedName == null || context.getBean(trackedName).equals(dataSource)) {
+      return dataSource;
+    }
+    EmbeddedNode node = context.getBean(EmbeddedNode.class);
+    return DataSourcePostProcessor.wrapDataSource(dataSource, node, node.findTracker());
   }
 
   @Configuration(proxyBeanMethods = false)

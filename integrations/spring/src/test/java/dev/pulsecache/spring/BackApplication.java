@@ -55,6 +55,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   FilterInputTest.FilteredController.class,
   RedirectTest.RedirectController.class,
   IndirectReadTest.IndirectController.class,
+  ExemplarTest.MeteredController.class,
   ObservedRequestTest.CarrierController.class,
   SharedStateTest.SharedStateController.class,
   LibraryStateTest.Banner.class,

@@ -31,6 +31,7 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.core.env.MapPropertySource;
 import org.springframework.http.ResponseEntity;
@@ -91,6 +92,29 @@ class OperationTest {
       backup.overrideCacheMode("back.countShadowRuns", null).join();
     } finally {
       setMode("back.countShadowRuns", null);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Shadow mode compares a result whose expiry permits it to read a clock",
+      withExceptions = AssertionError.class)
+  void shadowModeAcceptsClockUnderLongExpiry() throws IOException {
+    String endpoint = "back.readTimeOfDay";
+    var node = back.getBean(EmbeddedNode.class).serviceNode;
+    waitForHit(back, "/shadow-time");
+    setMode(endpoint, CacheMode.SHADOW);
+    try {
+      for (int index = 0; index < 2000 && !node.hasFailedAudit(endpoint); index++) {
+        sendGet(back, "/shadow-time");
+      }
+      assertThat(node.hasFailedAudit(endpoint)).isFalse();
+    } finally {
+      var backup = front.getBean(EmbeddedNode.class).serviceNode;
+      StoreCluster.waitUntil(
+          () -> backup.hasFailedAudit(endpoint) == node.hasFailedAudit(endpoint));
+      backup.overrideCacheMode(endpoint, null).join();
+      setMode(endpoint, null);
     }
   }
 

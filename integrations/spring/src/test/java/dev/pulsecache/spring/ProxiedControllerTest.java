@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.context.support.GenericApplicationContext;
+import org.springframework.scheduling.annotation.Scheduled;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.RestController;
@@ -42,6 +43,20 @@ class ProxiedControllerTest {
     @ModelAttribute
     public final int getVat() {
       return vatPercent;
+    }
+  }
+
+  static class SuperCallController extends PriceController {
+    @GetMapping("/vat")
+    private int getVat() {
+      return super.getGrossCents() - 100;
+    }
+  }
+
+  static class ScheduledController extends PriceController {
+    @Scheduled(fixedRate = 1000)
+    protected final void getVatFromTaxOffice() {
+      vatPercent = 7;
     }
   }
 
@@ -124,6 +139,8 @@ class ProxiedControllerTest {
         new PrivateHandlerController(),
         new FinalAttributeController(),
         new FinalHelperController(),
+        new SuperCallController(),
+        new ScheduledController(),
         new DefaultArgumentController(),
         new InheritingController());
   }

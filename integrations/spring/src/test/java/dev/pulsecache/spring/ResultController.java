@@ -6,6 +6,7 @@ import dev.pulsecache.api.PulseConstant;
 import jakarta.validation.constraints.Max;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,13 @@ class ResultController {
   ResponseEntity<Integer> createResponse(
       @RequestParam @Max(599) int status, @RequestParam String name, @RequestParam String value) {
     return ResponseEntity.status(status).header(name, value).body(runCount.incrementAndGet());
+  }
+
+  @PulseCacheable
+  @GetMapping("/shadow-time")
+  long readTimeOfDay() {
+    PulseCache.expireAt(Instant.now().plusSeconds(3600));
+    return System.nanoTime();
   }
 
   /** A failed audit is shared with other instances, so no other test may use this method. */

@@ -143,11 +143,7 @@ public final class ClusterCalls {
     if (jar == null) {
       return sendOnce(method, uri, originalHeaders, body, settings.readTimeout());
     }
-    HttpHeaders headers = HttpHeaders.copyOf(originalHeaders);
-    String cookies = useJar(() -> jar.formatHeader(uri));
-    if (!cookies.isEmpty()) {
-      headers.add(HttpHeaders.COOKIE, cookies);
-    }
+    HttpHeaders headers = useJar(() -> jar.addCookies(uri, originalHeaders));
     HttpMessage response = sendOnce(method, uri, headers, body, settings.readTimeout());
     String service = uri.getAuthority();
     List<String> newCookies = response.getHeaderValues(HttpHeaders.SET_COOKIE);
@@ -157,10 +153,10 @@ public final class ClusterCalls {
               if (!newCookies.isEmpty()) {
                 jar.storeCookies(uri, newCookies);
                 dropReadsWithoutCookies(service);
-              } else if (cookies.isEmpty()) {
+              } else if (haveSameCookies(headers, originalHeaders)) {
                 // A cookie that is stored after the next line therefore drops this read.
                 servicesReadWithoutCookies.add(service);
-                return !jar.formatHeader(uri).isEmpty();
+                return !haveSameCookies(jar.addCookies(uri, originalHeaders), originalHeaders);
               }
               return true;
             });
@@ -168,6 +164,10 @@ public final class ClusterCalls {
       TrackingScope.attributeOperation().markUncacheable(COOKIES);
     }
     return response;
+  }
+
+  private static boolean haveSameCookies(HttpHeaders first, HttpHeaders second) {
+    return first.getOrEmpty(HttpHeaders.COOKIE).equals(second.getOrEmpty(HttpHeaders.COOKIE));
   }
 
   private void dropReadsWithoutCookies(String service) {

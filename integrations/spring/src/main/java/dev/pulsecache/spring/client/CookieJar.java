@@ -1,5 +1,6 @@
 package dev.pulsecache.spring.client;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.net.CookieHandler;
 import java.net.CookieManager;
@@ -16,35 +17,84 @@ import org.springframework.http.HttpHeaders;
 public final class CookieJar {
   private static final String APACHE_FACTORY_NAME =
       "org.springframework.http.client.HttpComponentsClientHttpRequestFactory";
+  private static final String JETTY_CLIENT_NAME = "org.eclipse.jetty.client.HttpClient";
+  private static final String JETTY_EMPTY_STORE_NAME =
+      "org.eclipse.jetty.http.HttpCookieStore$Empty";
+
+  /** All builders that share a client, as those of {@code WebClient} do, share its cookies. */
+  private static final Map<Object, CookieHandler> handlersByClient =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .<Object, CookieHandler>build()
+          .asMap();
+
+  /** What a client does with its cookies if the request has a {@code Cookie} header of its own. */
+  enum MergeRule {
+    PREPEND,
+    ADD_HEADER,
+    OMIT
+  }
 
   private final CookieHandler handler;
+  private final MergeRule mergeRule;
 
-  private CookieJar(CookieHandler handler) {
+  CookieJar(CookieHandler handler, MergeRule mergeRule) {
     this.handler = handler;
+    this.mergeRule = mergeRule;
   }
 
   /** Returns null unless {@code transport}, as Spring Boot builds it, keeps cookies. */
   static @Nullable CookieJar createFor(Object transport) {
-    if (Transports.readField(transport, "httpClient") instanceof HttpClient client) {
-      return client.cookieHandler().map(CookieJar::new).orElse(null);
+    Object client = Transports.readField(transport, "httpClient");
+    if (client instanceof HttpClient jdkClient) {
+      return jdkClient
+          .cookieHandler()
+          .map(handler -> new CookieJar(handler, MergeRule.PREPEND))
+          .orElse(null);
+    } else if (client == null || !(hasApacheStore(transport) || hasJettyStore(client))) {
+      return null;
     }
+    return new CookieJar(
+        handlersByClient.computeIfAbsent(
+            client, _ -> new CookieManager(null, CookieJar::acceptCookie)),
+        hasJettyStore(client) ? MergeRule.ADD_HEADER : MergeRule.OMIT);
+  }
+
+  private static boolean hasApacheStore(Object transport) {
     return transport.getClass().getName().equals(APACHE_FACTORY_NAME)
-            && !"ignore"
-                .equals(Transports.readField(transport, "httpClient.defaultConfig.cookieSpec"))
-        ? new CookieJar(new CookieManager(null, CookieJar::acceptCookie))
-        : null;
+        && !"ignore".equals(Transports.readField(transport, "httpClient.defaultConfig.cookieSpec"));
+  }
+
+  /** Jetty creates the default store only when its client starts. */
+  private static boolean hasJettyStore(Object client) {
+    if (!client.getClass().getName().equals(JETTY_CLIENT_NAME)) {
+      return false;
+    }
+    Object store = Transports.readField(client, "cookieStore");
+    return store == null || !store.getClass().getName().equals(JETTY_EMPTY_STORE_NAME);
   }
 
   private static boolean acceptCookie(URI uri, HttpCookie cookie) {
     cookie.setVersion(
-        0); // Max-Age would select the syntax of RFC 2965, which Apache does not send.
+        0); // Max-Age would select the syntax of RFC 2965, which neither client sends.
     return CookiePolicy.ACCEPT_ORIGINAL_SERVER.shouldAccept(uri, cookie);
   }
 
-  /** Returns the value of {@code Cookie} for a request, which may be empty. */
-  String formatHeader(URI uri) throws IOException {
-    return String.join(
-        "; ", handler.get(uri, Map.of()).getOrDefault(HttpHeaders.COOKIE, List.of()));
+  /** Returns a copy of a request's {@code headers} with the cookies that the client would add. */
+  HttpHeaders addCookies(URI uri, HttpHeaders headers) throws IOException {
+    HttpHeaders merged = HttpHeaders.copyOf(headers);
+    List<String> ownValues = headers.getOrEmpty(HttpHeaders.COOKIE);
+    String cookies =
+        String.join("; ", handler.get(uri, Map.of()).getOrDefault(HttpHeaders.COOKIE, List.of()));
+    if (cookies.isEmpty()) {
+      return merged;
+    } else if (ownValues.isEmpty() || mergeRule == MergeRule.ADD_HEADER) {
+      merged.add(HttpHeaders.COOKIE, cookies);
+    } else if (mergeRule == MergeRule.PREPEND) {
+      merged.set(HttpHeaders.COOKIE, cookies + "; " + String.join("; ", ownValues));
+    }
+    return merged;
   }
 
   /** Applies the values of {@code Set-Cookie} of a response. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
@@ -22,8 +23,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.springframework.context.event.EventListener;
 import org.springframework.core.annotation.MergedAnnotations;
+import org.springframework.scheduling.annotation.Scheduled;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.web.bind.annotation.ExceptionHandler;
@@ -48,6 +51,7 @@ final class ProxyFields {
           InitBinder.class.getName(),
           ExceptionHandler.class.getName(),
           EventListener.class.getName(),
+          Scheduled.class.getName(),
           "org.springframework.graphql.data.method.annotation.BatchMapping",
           "org.springframework.graphql.data.method.annotation.GraphQlExceptionHandler",
           "org.springframework.graphql.data.method.annotation.SchemaMapping",
@@ -148,15 +152,19 @@ final class ProxyFields {
     for (CodeElement element : readCode(method)) {
       for (MemberRefEntry member : listMembers(element)) {
         String owner = member.owner().asInternalName().replace('/', '.');
-        boolean isOwn = isSupertype(owner, type);
+        Class<?> ownerClass = findSupertype(owner, type);
         if (member instanceof FieldRefEntry) {
-          if (isOwn && fieldNames.contains(member.name().stringValue())) {
+          if (ownerClass != null && fieldNames.contains(member.name().stringValue())) {
             return true;
           }
-        } else if (isOwn) {
-          for (Method callee : ReflectionUtils.getAllDeclaredMethods(type)) {
+        } else if (ownerClass != null) {
+          // The proxy cannot intercept a call of a superclass's implementation.
+          boolean isDirect =
+              element instanceof InvokeInstruction call && call.opcode() == Opcode.INVOKESPECIAL;
+          for (Method callee :
+              ReflectionUtils.getAllDeclaredMethods(isDirect ? ownerClass : type)) {
             if (member.name().equalsString(callee.getName())
-                && runsOnProxy(callee, type)
+                && (isDirect || runsOnProxy(callee, type))
                 && mayUseField(callee, type, fieldNames, visited)) {
               return true;
             }
@@ -173,9 +181,11 @@ final class ProxyFields {
     return false;
   }
 
-  private static boolean isSupertype(String className, Class<?> type) {
+  private static @Nullable Class<?> findSupertype(String className, Class<?> type) {
     return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-        .anyMatch(supertype -> supertype.getName().equals(className));
+        .filter(supertype -> supertype.getName().equals(className))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Includes the body of a lambda that {@code element} creates. */

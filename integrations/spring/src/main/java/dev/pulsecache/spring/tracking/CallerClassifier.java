@@ -167,13 +167,19 @@ public final class CallerClassifier {
 
   /** Looks through the JDK, whose string concatenation or collections may make the call. */
   static boolean isCalledByApplication() {
+    return findCallerOutsideJdk().filter(type -> !isInfrastructure(type.getName())).isPresent();
+  }
+
+  /** Prometheus limits its rate of exemplars by timers, whose futures it gives to no other code. */
+  static boolean isCalledByPrometheus() {
+    return findCallerOutsideJdk()
+        .filter(type -> type.getName().startsWith("io.prometheus."))
+        .isPresent();
+  }
+
+  private static Optional<Class<?>> findCallerOutsideJdk() {
     return WALKER.walk(
-        frames ->
-            listCallers(frames)
-                .filter(type -> type.getClassLoader() != null)
-                .findFirst()
-                .filter(type -> !isInfrastructure(type.getName()))
-                .isPresent());
+        frames -> listCallers(frames).filter(type -> type.getClassLoader() != null).findFirst());
   }
 
   static boolean isCalledDirectlyByApplication() {

@@ -11,6 +11,7 @@ import dev.pulsecache.spring.web.ServerPorts;
 import java.lang.reflect.Field;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -263,7 +264,11 @@ final class HookListeners {
         checkOwnership(scope, receiver);
         scope.recordResultWait();
       }
-      case FUTURE_CREATION -> scope.addFuture(requireNonNull(receiver));
+      case FUTURE_CREATION -> {
+        if (!(receiver instanceof ScheduledFuture && CallerClassifier.isCalledByPrometheus())) {
+          scope.addFuture(requireNonNull(receiver));
+        }
+      }
       case FUTURE_CHAINING -> {
         for (Object source :
             argument instanceof Object[] sources ? sources : new Object[] {receiver}) {
