@@ -105,3 +105,17 @@ volumeMounts:
   - {name: token, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}
   - {name: tmp, mountPath: /tmp}
 {{- end -}}
+
+{{/* The API server resets a count that its only owner removes to 1. Scaling makes another its owner. */}}
+{{- define "pulse.checkCountOwner" }}
+{{- $deployment := lookup "apps/v1" "Deployment" .namespace .name }}
+{{- if and $deployment (not (lookup "autoscaling/v2" "HorizontalPodAutoscaler" .namespace .name)) }}
+{{- $isScaled := false }}
+{{- range $deployment.metadata.managedFields }}
+{{- $isScaled = or $isScaled (eq (default "" .subresource) "scale") }}
+{{- end }}
+{{- if not $isScaled }}
+{{- fail (printf "Adding maxReplicas would delete all but one pod of %s. First run: kubectl scale --namespace=%s deployment/%s --replicas=%d" .name .namespace .name (add1 $deployment.spec.replicas)) }}
+{{- end }}
+{{- end }}
+{{- end }}

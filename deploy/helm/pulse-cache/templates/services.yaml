@@ -3,6 +3,9 @@
 {{- $service := include "pulse.getService" (dict "root" $ "name" $name) | fromYaml }}
 {{- $labels := include "pulse.renderLabels" (dict "root" $ "component" $name) | fromYaml | toJson }}
 {{- $isAutoscaled := gt (int $service.maxReplicas) (int $service.replicas) }}
+{{- if $isAutoscaled }}
+{{- include "pulse.checkCountOwner" (dict "namespace" $.Release.Namespace "name" $service.objectName) }}
+{{- end }}
 ---
 apiVersion: v1
 kind: Service

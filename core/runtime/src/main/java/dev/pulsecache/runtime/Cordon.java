@@ -1,10 +1,12 @@
 package dev.pulsecache.runtime;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.manager.CacheManager;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.transport.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ public final class Cordon {
   private final Runnable returnListener;
   private volatile Stage stage = Stage.SERVING;
   private volatile @Nullable Address linkAddress;
+
+  @GuardedBy("this")
+  private boolean isTerminating;
 
   // Confined to the event loop. Each is null until its step begins.
   private @Nullable Long migrationStartNs;
@@ -108,6 +113,23 @@ public final class Cordon {
           release = null;
           stage = Stage.SERVING;
         });
+  }
+
+  /** Evicts the callers, or undoes that, if {@code terminationCheck} has changed. Blocks. */
+  synchronized void applyTermination(BooleanSupplier terminationCheck) {
+    if (isTerminating == terminationCheck.getAsBoolean()) {
+      return;
+    }
+    isTerminating = !isTerminating;
+    if (isTerminating) {
+      evictCallers();
+      return;
+    }
+    try {
+      resumeServing();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void runOnLoop(Runnable task) {

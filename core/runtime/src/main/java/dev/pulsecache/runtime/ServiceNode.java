@@ -438,9 +438,17 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         && dispatcher.getAdmission().checkServing();
   }
 
-  /** Completes, on the event loop, when the orchestrator has begun to stop this instance. */
-  public CompletableFuture<?> getShutdownNotice() {
-    return membership.getShutdownNotice();
+  /** Returns whether the orchestrator reports that it has begun to stop this instance. */
+  boolean isTerminating() {
+    return membership.isTerminating();
+  }
+
+  /** Keeps this instance's callers away while the orchestrator reports it as terminating. */
+  public void cordonWhileTerminating() {
+    Runnable update =
+        () -> Thread.startVirtualThread(() -> cordon.applyTermination(this::isTerminating));
+    membership.setTerminationListener(update);
+    update.run();
   }
 
   public PlainRequests getPlainRequests() {

@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does with the lists of a provider that knows ids, zones and readiness. */
 class DiscoveryTest {
@@ -104,27 +103,30 @@ class DiscoveryTest {
   }
 
   @Test
-  void onlyTheOwnTerminationIsAShutdownNotice() {
-    var notice = cluster.getNode("front-0").getShutdownNotice();
+  void onlyTheOwnTerminationEvictsCallers() {
+    ServiceNode node = cluster.getNode("front-0");
+    node.cordonWhileTerminating();
     publishMembers(
         "front",
         createMember("front-0", "west", State.UNREADY),
         createMember("front-1", "east", State.TERMINATING));
-    assertThat(notice).isNotDone();
+    assertThat(node.isTerminating()).isFalse();
 
     publishMembers("front", createMember("front-0", "west", State.TERMINATING));
 
-    assertThat(notice).isCompleted();
+    waitUntil(() -> node.getCordon().getStage() == Cordon.Stage.EMPTY);
   }
 
   @Test
-  @ExpectedToFail(value = "Only the name identifies a pod", withExceptions = AssertionError.class)
-  void terminationOfAPredecessorIsNoShutdownNotice() {
-    var notice = cluster.getNode("front-0").getShutdownNotice();
-
+  void servesOnceItReplacesItsTerminatingPredecessor() {
+    ServiceNode node = cluster.getNode("front-0");
     publishMembers("front", new Member("front-0", "127.9.9.9", "west", State.TERMINATING));
+    node.cordonWhileTerminating();
+    waitUntil(() -> node.getCordon().getStage() == Cordon.Stage.EMPTY);
 
-    assertThat(notice).isNotDone();
+    publishMembers("front", createMember("front-0", "west", State.UNREADY));
+
+    waitUntil(() -> node.getCordon().getStage() == Cordon.Stage.SERVING);
   }
 
   private Member createMember(String id, String zone, State state) {

@@ -6,13 +6,24 @@ import static com.acme.shop.ScriptedCatalog.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.pulsecache.http.server.ByteBudget;
+import dev.pulsecache.sidecar.http2.Http2Client;
+import dev.pulsecache.sidecar.http2.ResponseReader;
+import dev.pulsecache.sidecar.http2.StreamBudget;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +75,41 @@ class SidecarCachingTest {
   void statesWhyResponseIsNotCached(String id, String reason) {
     StoreCluster.waitUntil(() -> fetch(sidecar, id).getCacheStatus().endsWith("detail=" + reason));
     assertThat(fetch(sidecar, id).getCacheStatus()).contains("detail=");
+  }
+
+  /** nginx sends {@code host} in place of {@code :authority} if it is told to set that header. */
+  @Test
+  void cachesCallWithHostHeader() {
+    byte[] message = createRequest(TRACKED_ID + "host").toByteArray();
+    try (var loop = new EpollLoop("client")) {
+      var client =
+          new Http2Client(
+              loop,
+              ChannelFactory.LOOPBACK,
+              new StreamBudget(1 << 20),
+              cluster.sidecarAddress.toSocketAddress());
+      StoreCluster.waitUntil(
+          () -> {
+            Http2Headers headers =
+                new DefaultHttp2Headers()
+                    .method("POST")
+                    .scheme("http")
+                    .path("/" + CatalogGrpc.getGetListedProductMethod().getFullMethodName())
+                    .add("host", "shop.example")
+                    .add("content-type", "application/grpc")
+                    .add("te", "trailers");
+            ByteBuffer body = ByteBuffer.allocate(5 + message.length);
+            body.put((byte) 0).putInt(message.length).put(message).flip();
+            return CompletableFuture.completedFuture(headers)
+                .thenComposeAsync(
+                    sent -> ResponseReader.sendRequest(client, new ByteBudget(), sent, body), loop)
+                .orTimeout(StoreCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .join()
+                .fields()
+                .toString()
+                .contains("pulse; hit");
+          });
+    }
   }
 
   @Test

@@ -12,7 +12,10 @@ import io.fabric8.kubernetes.api.model.discovery.v1.EndpointSlice;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.fabric8.kubernetes.client.informers.ResourceEventHandler;
 import io.fabric8.kubernetes.client.informers.SharedIndexInformer;
+import io.fabric8.kubernetes.client.informers.impl.DefaultSharedIndexInformer;
+import io.fabric8.kubernetes.client.informers.impl.cache.Reflector;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +31,12 @@ import java.util.function.Supplier;
  */
 final class SliceWatch implements MemberProvider.Watch, ResourceEventHandler<EndpointSlice> {
   private static final String SERVICE_LABEL = "kubernetes.io/service-name";
+
+  /**
+   * The informer replaces its connection after one to two times this, and resumes without a
+   * listing. Nothing else ends a connection that was dropped silently.
+   */
+  private static final long MIN_WATCH_DURATION_S = 30;
 
   private final String service;
   private final KubernetesService source;
@@ -71,6 +80,7 @@ final class SliceWatch implements MemberProvider.Watch, ResourceEventHandler<End
               .inNamespace(source.namespace())
               .withLabel(SERVICE_LABEL, source.name())
               .runnableInformer(/* resync= */ 0);
+      limitWatchDuration(created);
       created.addEventHandler(this);
       created.exceptionHandler(
           (_, cause) -> {
@@ -79,9 +89,17 @@ final class SliceWatch implements MemberProvider.Watch, ResourceEventHandler<End
           });
       var _ = created.start();
       informer.complete(created);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
       reportFailure(e);
     }
+  }
+
+  /** The informer has no public setting for the reflector's timeout. */
+  private static void limitWatchDuration(SharedIndexInformer<?> informer)
+      throws ReflectiveOperationException {
+    Field field = DefaultSharedIndexInformer.class.getDeclaredField("reflector");
+    field.setAccessible(true);
+    ((Reflector<?, ?>) field.get(informer)).setMinTimeout(MIN_WATCH_DURATION_S);
   }
 
   private void reportFailure(Throwable cause) {

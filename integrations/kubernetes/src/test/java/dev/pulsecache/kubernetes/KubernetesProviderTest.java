@@ -36,7 +36,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every client has the mock server's address, and none reads the machine's configuration. */
 class KubernetesProviderTest implements MemberProvider.Listener {
@@ -122,11 +121,8 @@ class KubernetesProviderTest implements MemberProvider.Listener {
     assertThat(failures.getFirst()).hasMessageContaining("shop/members");
   }
 
-  /** The informer replaces a silent watch only after 1.2 times the timeout that it requests. */
+  /** The informer replaces a silent watch within the timeout that it requests. */
   @Test
-  @ExpectedToFail(
-      value = "A watch whose connection is dropped silently is replaced after 6 to 12 minutes",
-      withExceptions = AssertionError.class)
   void watchTimesOutWithinAMinute() throws InterruptedException {
     Matcher timeoutS = Pattern.compile("timeoutSeconds=(\\d+)").matcher("");
     try (var _ = startWatch()) {

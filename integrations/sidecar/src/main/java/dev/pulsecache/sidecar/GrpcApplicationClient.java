@@ -107,9 +107,8 @@ final class GrpcApplicationClient implements ApplicationConnections {
     GrpcMessages.readFields(request)
         .headers()
         .forEach(field -> headers.add(field.getKey(), field.getValue()));
-    return headers
-        .authority(requireNonNull(headers.getAndRemove(GrpcMessages.AUTHORITY_HEADER)))
-        .set("te", "trailers");
+    CharSequence authority = requireNonNull(headers.getAndRemove(GrpcMessages.AUTHORITY_HEADER));
+    return (authority.isEmpty() ? headers : headers.authority(authority)).set("te", "trailers");
   }
 
   @Override

@@ -99,7 +99,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
         serveGrpc(grpc, (GrpcApplicationClient) client, options);
       }
       // Kubernetes signals a sidecar only after its application has exited, too late for a drain.
-      var _ = node.getShutdownNotice().thenRunAsync(node.getCordon()::evictCallers);
+      node.cordonWhileTerminating();
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the application of an entry sidecar learns about its client. */
 class ForwardingHeadersTest extends SidecarTestBase {
@@ -33,6 +34,19 @@ class ForwardingHeadersTest extends SidecarTestBase {
       assertThat(sendFrom(address, request, "Connection: X-Forwarded-For"))
           .contains("X-Forwarded-For=" + address + ";Forwarded=for=" + address + ";\r\n");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The sidecar connects from loopback",
+      withExceptions = AssertionError.class)
+  void applicationDoesNotSeeClientAsLocalhost() throws IOException {
+    shop.addRoute(
+        "/peer",
+        exchange ->
+            sendResponse(exchange, 200, "peer=" + exchange.getRemoteAddress().getAddress()));
+
+    assertThat(sendFrom("127.0.0.2", "GET /peer")).doesNotContain("peer=/127.0.0.1");
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,8 @@ public final class Membership implements AutoCloseable {
   /** By service. Its monitor guards it, so that no watch starts after {@link #close}. */
   private final Map<String, MemberWatch> watches = new HashMap<>();
 
-  private final CompletableFuture<@Nullable Void> shutdownNotice = new CompletableFuture<>();
+  private volatile Runnable terminationListener = () -> {};
+  private volatile boolean isTerminating;
   private volatile ClusterConfig config;
   private volatile boolean hasOwnMembers;
   private volatile boolean isClosed;
@@ -81,9 +81,17 @@ public final class Membership implements AutoCloseable {
     return location == null || getZone() != null ? null : location.zone();
   }
 
-  /** Completes when the provider reports this instance as terminating. */
-  public CompletableFuture<?> getShutdownNotice() {
-    return shutdownNotice;
+  /**
+   * Returns whether the provider last reported this instance's id as terminating. That changes back
+   * if it was a predecessor with the same id, as in a StatefulSet.
+   */
+  public boolean isTerminating() {
+    return isTerminating;
+  }
+
+  /** Sets what runs on the event loop after each change of {@link #isTerminating}. */
+  public void setTerminationListener(Runnable listener) {
+    terminationListener = listener;
   }
 
   private @Nullable ServiceConfig findOwnService() {
@@ -195,8 +203,9 @@ public final class Membership implements AutoCloseable {
       if (!instanceId.equals(member.id())) {
         continue;
       }
-      if (member.state() == MemberProvider.State.TERMINATING) {
-        shutdownNotice.complete(null);
+      if (isTerminating != (member.state() == MemberProvider.State.TERMINATING)) {
+        isTerminating = !isTerminating;
+        terminationListener.run();
       }
       if (member.zone() != null) {
         discoveredLocation =

@@ -78,8 +78,9 @@ public final class IncomingCall extends StreamHandler {
         : "";
   }
 
+  /** A proxy such as nginx may send {@code host} in place of {@code :authority}. */
   public String getAuthority() {
-    return requireNonNullElse(getHeaders().authority(), "").toString();
+    return requireNonNullElse(getHeaders().authority(), getHeaders().get("host", "")).toString();
   }
 
   public InetSocketAddress getClientAddress() {
