@@ -12,3 +12,12 @@ The bound of 100,000 lies between two single observations: the one above, and [a
 which also had a new admission rule and cheaper suspensions, so the deletion's own gain is not known.
 
 A leader does not know where the other shards' leaders are, so "move only if one zone leads far too many" was not built.
+
+## Relative rules that were considered
+
+A later model looked for rules that compare, and cannot move many leaders at once. It built neither, because only real machines had shown the harm.
+
+- **Hand over if a follower is twice as fast.** The harmful handovers happened while some hosts had lost 38 to 55% of their CPU time, so this rule would probably have made them too. `SaturatedLeaderTest` needs a decision within about 10 s, which is shorter than the 20 s of errors that one large move caused.
+- **Return when the shard's load is a quarter of its peak.** A shard's calls fall by that much when the caches above it have filled, at the same client load, and its writes do so after a bulk load. All shards of a zone would also cross the threshold together.
+
+`LeaderPreferenceTest.leaderWithALargeCacheReturnsWithinADay` is expected to fail.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LeaderPreferenceTest {
   @Test
@@ -30,6 +31,26 @@ final class LeaderPreferenceTest {
   @Test
   void leaderWithALargeCacheStays() {
     assertThat(listHandoverSeconds("host-b", 100_001)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader with over 100,000 grants never moves for a preference",
+      withExceptions = AssertionError.class)
+  void leaderWithALargeCacheReturnsWithinADay() {
+    ReplicaConfig local = createReplica("local", "host-b");
+    var shard = new ShardConfig(0, List.of(createReplica("first", "host-a"), local));
+    var preference = new LeaderPreference(shard, local, 0);
+    preference.recordReady(0);
+
+    boolean hasHandedOver =
+        IntStream.range(0, 86_400)
+            .anyMatch(
+                second ->
+                    preference.pollHandover(
+                        List.of("first"), _ -> true, 100_001, TimeUnit.SECONDS.toNanos(second)));
+
+    assertThat(hasHandedOver).isTrue();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R26: a late link delays only its own dependents, and those only while its lease has lapsed. */
 class SecondaryLeaseTest {
@@ -53,6 +54,19 @@ class SecondaryLeaseTest {
 
   @Test
   void leaderWhoseLeasesKeepLapsingStopsNoUnrelatedHit() {
+    assertLapsingLeaderStopsNoUnrelatedHit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With at most 16 shards, a slow leader stays in R5's minimum",
+      withExceptions = AssertionError.class)
+  void slowLeaderAmongFewShardsStopsNoUnrelatedHit() {
+    chain.service.setShardCount(16);
+    assertLapsingLeaderStopsNoUnrelatedHit();
+  }
+
+  private void assertLapsingLeaderStopsNoUnrelatedHit() {
     ScriptedLink leader = connectToLeader(1, LEASE_MS);
     saveView(VIEW, leader.installEntry("price", 1, 0, "120"));
 
