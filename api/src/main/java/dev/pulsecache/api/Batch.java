@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowWriter;
+import dev.pulsecache.api.internal.UpdateCaller;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +42,22 @@ public final class Batch {
       String functionName,
       byte[] argument,
       long argumentFingerprint,
-      String functionTableName)
+      String functionTableName,
+      @Nullable UpdateCaller caller)
       implements Operation {
     /** Creates an update whose function is declared for the table of {@code key}. */
     public Apply(Key<?> key, String functionName, byte[] argument, long argumentFingerprint) {
-      this(key, functionName, argument, argumentFingerprint, key.getTable().getName());
+      this(key, functionName, argument, argumentFingerprint, key.getTable().getName(), null);
     }
 
     /** Creates an update that describes no type. */
     public Apply(Key<?> key, String functionName, byte[] argument) {
       this(key, functionName, argument, EncodedUpdates.NO_FINGERPRINT);
+    }
+
+    public Apply withCaller(@Nullable UpdateCaller newCaller) {
+      return new Apply(
+          key, functionName, argument, argumentFingerprint, functionTableName, newCaller);
     }
   }
 
@@ -90,7 +97,8 @@ public final class Batch {
             function.name(),
             EncodedUpdates.encodeArgument(codec, argument),
             EncodedUpdates.computeArgumentFingerprint(codec, argument),
-            function.table().getName()));
+            function.table().getName(),
+            EncodedUpdates.describeCaller(function.table(), function.body())));
   }
 
   public List<Operation> getOperations() {

@@ -30,6 +30,8 @@ public record UpdateFunction<V, A, R>(
   public UpdateFunction {
     JsonCodec.checkStateIsEncoded(argumentCodec);
     RecordPatches.checkHandler(argumentCodec, body);
+    var _ =
+        EncodedUpdates.describeCaller(table, body); // Reads the class files before a write does.
   }
 
   /** Returns a function whose argument and result use {@link Codec#json}. */
@@ -53,7 +55,12 @@ public record UpdateFunction<V, A, R>(
   public Update<byte[], byte[]> applyEncoded(byte @Nullable [] currentValue, byte[] argument) {
     EncodedUpdates.Outcome outcome =
         EncodedUpdates.applyFunction(
-            this, RowStamp.NONE, currentValue, argument, EncodedUpdates.NO_FINGERPRINT);
+            this,
+            RowStamp.NONE,
+            currentValue,
+            argument,
+            EncodedUpdates.NO_FINGERPRINT,
+            /* caller= */ null);
     return new Update<>(outcome.value(), outcome.result());
   }
 }

@@ -74,6 +74,13 @@ public final class EncodedUpdates {
                         NO_FINGERPRINT, CustomCodecTypes.streamFingerprints(argument).toList()));
   }
 
+  /** Returns null unless the rows of {@code table} can have open content. */
+  public static @Nullable UpdateCaller describeCaller(Table<?> table, Object functionBody) {
+    return table.getRowType().mayHaveOpenContent()
+        ? new UpdateCaller(FunctionHashes.getHash(functionBody), null)
+        : null;
+  }
+
   private static OptionalLong findConstantFingerprint(Codec<?> codec) {
     if (codec instanceof JsonCodec<?> json) {
       return json.isPlain() ? OptionalLong.of(json.getFingerprint()) : OptionalLong.empty();
@@ -84,6 +91,7 @@ public final class EncodedUpdates {
   /**
    * Applies {@code function} to the row {@code stored}, which is null if absent.
    *
+   * @param caller null if the caller has no build, or the store keeps none
    * @throws TypeConflictException if the update could lose data
    */
   public static <V, A, R> Outcome applyFunction(
@@ -91,7 +99,8 @@ public final class EncodedUpdates {
       RowStamp storedStamp,
       byte @Nullable [] stored,
       byte[] argument,
-      long argumentFingerprint) {
+      long argumentFingerprint,
+      @Nullable UpdateCaller caller) {
     RowType<V> rowType = function.table().getRowType();
     rowType.checkRow(storedStamp, stored);
     A decodedArgument = decodeArgument(function, argument, argumentFingerprint);
@@ -109,7 +118,7 @@ public final class EncodedUpdates {
     Outcome outcome =
         value == null
             ? new Outcome(null, RowStamp.NONE, result)
-            : replaceRow(function.table(), storedStamp, stored, value, result);
+            : replaceRow(function, storedStamp, stored, value, argument, caller, result);
     if (argumentFingerprint == NO_FINGERPRINT
         && stored != null
         && JsonCodec.findSchema(function.argumentCodec()) != null) {
@@ -149,7 +158,14 @@ public final class EncodedUpdates {
   }
 
   private static <V> Outcome replaceRow(
-      Table<V> table, RowStamp storedStamp, byte @Nullable [] stored, V value, byte[] result) {
+      UpdateFunction<V, ?, ?> function,
+      RowStamp storedStamp,
+      byte @Nullable [] stored,
+      V value,
+      byte[] argument,
+      @Nullable UpdateCaller caller,
+      byte[] result) {
+    Table<V> table = function.table();
     byte[] replacement = JsonCodec.encodeRow(table.getCodec(), value);
     RowWriter writer = table.getRowType().createWriter(value, replacement);
     writer.stamp().checkType(storedStamp, table.getName());
@@ -162,10 +178,51 @@ public final class EncodedUpdates {
       }
       replacement = schema.mergeUnknownFields(stored, replacement);
     }
-    return new Outcome(
-        replacement,
-        writer.computeStamp(table.getName(), storedStamp, stored, replacement),
-        result);
+    if (caller != null && table.getRowType().hasOpenContent(replacement)) {
+      if (caller.build() == null) {
+        throw new TypeConflictException(
+            "this build cannot write untyped JSON to table %s until the store has registered it"
+                .formatted(table));
+      }
+      writer = writer.withBuild(caller.build());
+      boolean isCallersCode = caller.functionHash() == FunctionHashes.getHash(function.body());
+      if (stored != null
+          && writer.stamp().hasTypeOf(storedStamp)
+          && (!isCallersCode || writer.mayPredateRow(storedStamp))) {
+        FieldPath removed =
+            UpdateRemovals.findBlindRemoval(
+                writer.getFields(),
+                stored,
+                replacement,
+                row -> computeRow(function, row, argument));
+        if (removed != null) {
+          throw isCallersCode
+              ? writer.createRemovalConflict(table.getName(), removed)
+              : createCodeConflict(function, removed);
+        }
+      }
+    }
+    return new Outcome(replacement, writer.mergeStamps(storedStamp, stored, replacement), result);
+  }
+
+  private static <V, A> byte[] computeRow(
+      UpdateFunction<V, A, ?> function, byte[] stored, byte[] argument) {
+    Codec<V> codec = function.table().getCodec();
+    V value =
+        function
+            .body()
+            .apply(Optional.of(codec.decode(stored)), function.argumentCodec().decode(argument))
+            .value();
+    return value == null ? new byte[0] : JsonCodec.encodeRow(codec, value);
+  }
+
+  private static TypeConflictException createCodeConflict(
+      UpdateFunction<?, ?, ?> function, FieldPath removed) {
+    return new TypeConflictException(
+        ("update function %s removes the member '%s' from a row of table %s, and has other code at"
+                + " the store than at the caller; deploy the same build to the replicas and the"
+                + " service, or change the object in place so that unknown members remain")
+            .formatted(function.name(), removed, function.table()));
   }
 
   private static <A> A decodeArgument(

@@ -80,15 +80,21 @@ final class RemovedFields {
    */
   static @Nullable FieldPath findCertainRemoval(
       RowSchema schema, byte[] stored, byte[] replacement) {
-    var finder = new RemovedFields(schema, 1);
-    finder.certainCounts = FieldCounts.tryParse(stored);
-    finder.changedObjectsParser = () -> new ChangedObjects(stored, replacement);
-    FieldCounts counts = FieldCounts.tryParse(replacement);
-    List<Member> first =
-        counts == null
-            ? List.of()
-            : finder.readRow(stored, null, counts, /* mayHaveMoved= */ false);
+    List<Member> first = new RemovedFields(schema, 1).compareCounts(stored, null, replacement);
     return first.isEmpty() ? null : first.getFirst().path;
+  }
+
+  /** Returns all that {@link #findCertainRemoval} finds in {@code stored}, whose tree is given. */
+  static List<Member> listCertainRemovals(
+      RowSchema schema, byte[] stored, Object tree, byte[] replacement) {
+    return new RemovedFields(schema, Integer.MAX_VALUE).compareCounts(stored, tree, replacement);
+  }
+
+  private List<Member> compareCounts(byte[] stored, @Nullable Object tree, byte[] replacement) {
+    certainCounts = FieldCounts.tryParse(stored);
+    changedObjectsParser = () -> new ChangedObjects(stored, replacement);
+    FieldCounts counts = FieldCounts.tryParse(replacement);
+    return counts == null ? List.of() : readRow(stored, tree, counts, /* mayHaveMoved= */ false);
   }
 
   /**

@@ -10,14 +10,13 @@ package dev.pulsecache.api.internal;
  * @param overlapMs a build that first ran at most this much later is neither earlier nor later
  */
 public record RowBuild(int serviceHash, long firstStartMs, int overlapMs) {
-  /** Returns whether this build may not know what {@code stored} writes. */
+  /** Returns whether this build may not know what {@code stored}, of its own service, writes. */
   boolean mayPredate(RowBuild stored) {
-    return serviceHash == stored.serviceHash
-        && firstStartMs != stored.firstStartMs
+    return firstStartMs != stored.firstStartMs
         && firstStartMs <= stored.firstStartMs + stored.overlapMs;
   }
 
   boolean isSameBuild(RowBuild other) {
-    return serviceHash == other.serviceHash && firstStartMs == other.firstStartMs;
+    return firstStartMs == other.firstStartMs;
   }
 }

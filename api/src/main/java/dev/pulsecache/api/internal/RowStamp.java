@@ -1,5 +1,8 @@
 package dev.pulsecache.api.internal;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint see {@link Fingerprints}. It is {@link #PLAIN_FINGERPRINT} for all plain types
  *     without maps, which can share a version because {@link RowSchema} and {@link RowShape}
  *     protect each of their fields.
- * @param build null unless the row has open content and the cluster version is at least 3
+ * @param builds for each service that has written the row, its latest build that did, in the order
+ *     of their hashes. Empty unless the row has open content and the cluster version is at least 3.
  */
-public record RowStamp(int version, long fingerprint, @Nullable RowBuild build) {
+public record RowStamp(int version, long fingerprint, List<RowBuild> builds) {
   public static final int FIRST_VERSION = 1;
   static final long PLAIN_FINGERPRINT = 0;
 
@@ -22,11 +26,33 @@ public record RowStamp(int version, long fingerprint, @Nullable RowBuild build) 
   public static final RowStamp FIRST_PLAIN = new RowStamp(FIRST_VERSION, PLAIN_FINGERPRINT);
 
   public RowStamp(int version, long fingerprint) {
-    this(version, fingerprint, null);
+    this(version, fingerprint, List.of());
   }
 
-  public RowStamp withBuild(@Nullable RowBuild newBuild) {
-    return new RowStamp(version, fingerprint, newBuild);
+  public RowStamp withoutBuilds() {
+    return new RowStamp(version, fingerprint);
+  }
+
+  /** Returns a copy in which {@code build} replaces that of its service. */
+  RowStamp withBuild(RowBuild build) {
+    return new RowStamp(
+        version,
+        fingerprint,
+        Stream.concat(
+                builds.stream().filter(other -> other.serviceHash() != build.serviceHash()),
+                Stream.of(build))
+            .sorted(Comparator.comparingInt(RowBuild::serviceHash))
+            .toList());
+  }
+
+  /** Returns the build of the service of {@code build}, or null. */
+  @Nullable RowBuild findBuildOfService(RowBuild build) {
+    for (RowBuild other : builds) {
+      if (other.serviceHash() == build.serviceHash()) {
+        return other;
+      }
+    }
+    return null;
   }
 
   /** Returns whether both stamps show a type, and the same one. */

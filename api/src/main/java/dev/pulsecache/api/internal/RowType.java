@@ -82,6 +82,10 @@ public final class RowType<V> {
     return hasOpenContent && JsonTrees.startsWithStructure(encoded);
   }
 
+  boolean mayHaveOpenContent() {
+    return hasOpenContent;
+  }
+
   public RowType<V> withVersion(int newVersion) {
     return new RowType<>(tableName, codec, newVersion, fingerprint, shape, hasOpenContent);
   }

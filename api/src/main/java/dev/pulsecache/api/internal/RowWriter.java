@@ -63,42 +63,72 @@ public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable Strin
 
   /**
    * Returns the stamp of the row after this writer has replaced {@code stored} by {@code
-   * replacement}. It names the latest build that may have added a member.
+   * replacement}. It names each service's latest build that may have added a member.
    *
    * @throws TypeConflictException if the write removes a member that a later build wrote
    */
   public RowStamp computeStamp(
       String tableName, RowStamp storedStamp, byte @Nullable [] stored, byte[] replacement) {
-    RowBuild build = stamp.build();
-    RowBuild storedBuild = storedStamp.build();
-    if (storedBuild == null || !stamp.hasTypeOf(storedStamp)) {
+    if (stored != null && mayPredateRow(storedStamp)) {
+      FieldPath removed = RemovedFields.findCertainRemoval(getFields(), stored, replacement);
+      if (removed != null) {
+        throw createRemovalConflict(tableName, removed);
+      }
+    }
+    return mergeStamps(storedStamp, stored, replacement);
+  }
+
+  /** Returns whether a later build of this writer's service may have written the row. */
+  boolean mayPredateRow(RowStamp storedStamp) {
+    if (stamp.builds().isEmpty() || !stamp.hasTypeOf(storedStamp)) {
+      return false;
+    }
+    RowBuild build = stamp.builds().getFirst();
+    RowBuild storedBuild = storedStamp.findBuildOfService(build);
+    return storedBuild != null && build.mayPredate(storedBuild);
+  }
+
+  TypeConflictException createRemovalConflict(String tableName, FieldPath removed) {
+    return new TypeConflictException(
+        ("the write removes the member '%s' from a row of table %s, which a later build of the"
+                + " application wrote; finish the deployment or, after a rollback, write with"
+                + " version %d")
+            .formatted(removed, tableName, stamp.version() + 1L));
+  }
+
+  /** Like {@link #computeStamp}, but permits every removal. It keeps other services' builds. */
+  RowStamp mergeStamps(RowStamp storedStamp, byte @Nullable [] stored, byte[] replacement) {
+    if (storedStamp.builds().isEmpty() || !stamp.hasTypeOf(storedStamp)) {
       return stamp;
-    } else if (build == null || build.isSameBuild(storedBuild)) {
+    } else if (stamp.builds().isEmpty()) {
       return storedStamp;
-    } else if (stored == null || !build.mayPredate(storedBuild)) {
-      return stamp;
     }
-    RowSchema fields = schema == null ? RowSchema.CUSTOM : SCHEMAS.getParsed(schema);
-    FieldPath removed = RemovedFields.findCertainRemoval(fields, stored, replacement);
-    if (removed != null) {
-      throw new TypeConflictException(
-          ("the write removes the member '%s' from a row of table %s, which a later build of the"
-                  + " application wrote; finish the deployment or, after a rollback, write with"
-                  + " version %d")
-              .formatted(removed, tableName, stamp.version() + 1L));
+    RowBuild build = stamp.builds().getFirst();
+    RowBuild storedBuild = storedStamp.findBuildOfService(build);
+    if (storedBuild != null && build.isSameBuild(storedBuild)) {
+      return storedStamp;
     }
-    boolean addsMember =
-        storedBuild.mayPredate(build)
-            && RemovedFields.findCertainRemoval(fields, replacement, stored) != null;
-    return addsMember ? stamp : storedStamp;
+    boolean isLatest =
+        storedBuild == null
+            || stored == null
+            || !build.mayPredate(storedBuild)
+            || (storedBuild.mayPredate(build)
+                && RemovedFields.findCertainRemoval(
+                        getFields(), /* stored= */ replacement, /* replacement= */ stored)
+                    != null);
+    return isLatest ? storedStamp.withBuild(build) : storedStamp;
+  }
+
+  RowSchema getFields() {
+    return schema == null ? RowSchema.CUSTOM : SCHEMAS.getParsed(schema);
   }
 
   /** Returns whether a put takes time in proportion to the row that it replaces. */
   public boolean parsesStoredRow() {
-    return schema != null || shape != null || stamp.build() != null;
+    return schema != null || shape != null || !stamp.builds().isEmpty();
   }
 
-  public RowWriter withBuild(@Nullable RowBuild build) {
+  public RowWriter withBuild(RowBuild build) {
     return new RowWriter(stamp.withBuild(build), schema, shape);
   }
 

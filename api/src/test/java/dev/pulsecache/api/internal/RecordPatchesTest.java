@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -156,10 +160,86 @@ class RecordPatchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The check follows no value through a parameter of another type",
-      withExceptions = AssertionError.class)
   void refusesComparisonInGenericMethod() {
     assertRefused(Indirect.class, (row, patch) -> selectValue(patch.phone(), row).orElse(""));
+    assertRefused(
+        Consumed.class,
+        (_, patch) -> {
+          List<Optional<String>> changes = new ArrayList<>();
+          applyIfSet(patch.phone(), changes::add);
+          return changes.toString();
+        });
+    assertRefused(
+        Wrapped.class, (row, patch) -> Optional.ofNullable(patch.phone()).orElse(row).orElse(""));
+    assertRefused(
+        Tested.class,
+        (row, patch) -> (Objects.nonNull(patch.phone()) ? patch.phone() : row).orElse(""));
+  }
+
+  record Consumed(Optional<String> phone) {}
+
+  record Wrapped(Optional<String> phone) {}
+
+  record Tested(Optional<String> phone) {}
+
+  private static <T> void applyIfSet(T value, Consumer<T> setter) {
+    if (value != null) {
+      setter.accept(value);
+    }
+  }
+
+  record Logged(String name, Optional<String> phone) {}
+
+  private static String formatValue(Object value, String fallback) {
+    return value == null ? fallback : value.toString();
+  }
+
+  private static <T> T checkValue(T value, String message) {
+    if (value == null) {
+      throw new IllegalArgumentException(message);
+    }
+    return value;
+  }
+
+  @Test
+  void acceptsGenericMethodThatMergesNoComponent() {
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                declareFunction(
+                    Logged.class,
+                    (row, request) ->
+                        formatValue(request.phone(), request.name())
+                            + checkValue(request.phone(), request.name())
+                            + selectValue(request.phone(), Optional.empty())
+                            + selectValue(request.name(), request.phone())
+                            + selectValue(row, request.phone())
+                            + Optional.ofNullable(request.phone()).orElse(Optional.empty())
+                            + Optional.ofNullable(request.phone()).flatMap(phone -> phone)
+                            + (Objects.isNull(request.phone()) ? "" : request.phone().orElse(""))));
+  }
+
+  record Delegated(Optional<String> phone) {}
+
+  @Test
+  void refusesComparisonBehindAnInterface() {
+    BiFunction<String, PhoneMergers.Patch, String> merger = PhoneMergers.createMerger();
+    BinaryOperator<Optional<String>> selector = PhoneMergers.createSelector();
+
+    assertRefused(PhoneMergers.Patch.class, (row, patch) -> merger.apply(row.orElse(""), patch));
+    assertRefused(Delegated.class, (row, patch) -> selector.apply(patch.phone(), row).orElse(""));
+  }
+
+  record Collected(Optional<String> phone) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "The check follows no value through a collection",
+      withExceptions = AssertionError.class)
+  void refusesComparisonInAStream() {
+    assertRefused(
+        Collected.class,
+        (row, patch) ->
+            Stream.of(patch.phone(), row).filter(Objects::nonNull).toList().getFirst().orElse(""));
   }
 }

@@ -279,7 +279,12 @@ class RowStampTest {
             writer.table(), Codec.json(Integer.class), (_, _) -> writer.value());
     var outcome =
         EncodedUpdates.applyFunction(
-            function, storedStamp, stored, "1".getBytes(UTF_8), EncodedUpdates.NO_FINGERPRINT);
+            function,
+            storedStamp,
+            stored,
+            "1".getBytes(UTF_8),
+            EncodedUpdates.NO_FINGERPRINT,
+            /* caller= */ null);
     stored = outcome.value();
     storedStamp = outcome.stamp();
   }

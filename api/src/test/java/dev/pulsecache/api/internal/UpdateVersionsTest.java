@@ -79,7 +79,8 @@ class UpdateVersionsTest {
                 RowStamp.FIRST_PLAIN,
                 CAKE.getBytes(UTF_8),
                 apply.argument(),
-                apply.argumentFingerprint())
+                apply.argumentFingerprint(),
+                /* caller= */ null)
             .value(),
         UTF_8);
   }

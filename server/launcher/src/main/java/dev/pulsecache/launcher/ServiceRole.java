@@ -11,6 +11,7 @@ import dev.pulsecache.http.OutcomeFetcher;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.client.BuildIds;
 import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -11,12 +11,16 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.store.backup.BackupManifest;
 import dev.pulsecache.store.client.ApplicationBuild;
 import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -30,9 +34,51 @@ final class RowBuildTest extends StoreScenario {
   private static final String CAKE = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
   private static final String PIE = "{\"name\":\"pie\"}";
   private static final Table<byte[]> PRODUCTS = Table.of("products", Codec.bytes());
+  private static final Table<JsonNode> TREES = Table.of("trees", JsonNode.class);
+  private static final UpdateFunction<JsonNode, String, String> RENAME =
+      declareFunction(
+          "rename", (_, name) -> new Update<>(parseTree(PIE.replace("pie", name)), name));
+  private static final UpdateFunction<JsonNode, String, String> REMOVE =
+      declareFunction(
+          "remove", (row, name) -> new Update<>(row.orElseThrow().asObject().without(name), name));
+  private static final UpdateFunction<JsonNode, String, String> ADD_ALLERGENS =
+      declareFunction("add", (_, name) -> new Update<>(parseTree(CAKE), name));
+
+  private static UpdateFunction<JsonNode, String, String> declareFunction(
+      String name, BiFunction<Optional<JsonNode>, String, Update<JsonNode, String>> body) {
+    return UpdateFunction.of(name, TREES, String.class, String.class, body);
+  }
+
+  /** Returns the declaration of a caller whose own copy of {@code function} has other code. */
+  private static UpdateFunction<JsonNode, String, String> changeCode(
+      UpdateFunction<JsonNode, String, String> function) {
+    return declareFunction(function.name(), function.body().andThen(update -> update));
+  }
+
+  private static JsonNode parseTree(String json) {
+    return TREES.getCodec().decode(json.getBytes(UTF_8));
+  }
+
+  private void updateTree(
+      String instance, UpdateFunction<JsonNode, String, String> function, String argument) {
+    cluster.evaluate(
+        instance, context -> context.getStore().update(TREES.getKey(1), function, argument));
+  }
+
+  private JsonNode getTree() {
+    return cluster.evaluate(
+        READER, context -> context.getStore().get(TREES.getKey(1)).orElseThrow());
+  }
 
   private void startStore() {
-    cluster = new StoreCluster(directory, 1, Map.of("app", 2), Map.of(), _ -> {});
+    cluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of(),
+            registry ->
+                List.of(RENAME, REMOVE, ADD_ALLERGENS).forEach(registry::addUpdateFunction));
   }
 
   /** Starts build {@code id} on {@code instance}, later than every write so far. */
@@ -120,6 +166,73 @@ final class RowBuildTest extends StoreScenario {
     assertThat(rows)
         .hasSize(3)
         .allSatisfy(row -> assertThat(row.value()).asString(UTF_8).isEqualTo(PIE));
+  }
+
+  @Test
+  void writeOfAnotherServiceKeepsTheBuildsOfBoth() {
+    startStore();
+    startDeployment();
+    putProduct(READER, "cake", CAKE);
+    startBuild(WRITER, "billing", "old");
+    putProduct(WRITER, "cake", CAKE.replace("cake", "tart"));
+    startBuild(WRITER, "billing", "new");
+    putProduct(WRITER, "cake", CAKE);
+    putProduct(READER, "cake", CAKE.replace("cake", "tart"));
+
+    for (String service : List.of("app", "billing")) {
+      startBuild(WRITER, service, "old");
+      assertOldBuildKeepsAllergens();
+    }
+    putProduct(READER, "cake", PIE);
+  }
+
+  @Test
+  void earlierFunctionRemovesNoMemberThatItDoesNotKnow() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree(CAKE));
+
+    assertThatThrownBy(() -> updateTree(WRITER, RENAME, "pie"))
+        .hasMessageContainingAll("allergens", "later build");
+    assertThatThrownBy(() -> updateTree(READER, changeCode(RENAME), "pie"))
+        .hasMessageContainingAll("allergens", "other code at the store");
+    assertThat(getTree()).isEqualTo(parseTree(CAKE));
+  }
+
+  @Test
+  void functionRemovesMemberIfItKeepsOthersOrIsOfTheLatestBuild() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree(CAKE));
+
+    updateTree(WRITER, changeCode(REMOVE), "allergens");
+    assertThat(getTree().has("allergens")).isFalse();
+    putRow(READER, TREES.getKey(1), parseTree(CAKE));
+    updateTree(READER, RENAME, "pie");
+    assertThat(getTree()).isEqualTo(parseTree(PIE));
+  }
+
+  @Test
+  void earlierBuildRemovesNoMemberThatAFunctionOfALaterOneAdded() {
+    startStore();
+    startDeployment();
+
+    updateTree(READER, ADD_ALLERGENS, "");
+
+    assertOldBuildIsRefused(TREES.getKey(1), parseTree(PIE));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A function with other code than its caller's may be earlier or later",
+      withExceptions = AssertionError.class)
+  void earlierBuildRemovesNoMemberThatALaterFunctionAddedForIt() {
+    startStore();
+    startDeployment();
+
+    updateTree(WRITER, changeCode(ADD_ALLERGENS), "");
+
+    assertOldBuildIsRefused(TREES.getKey(1), parseTree(PIE));
   }
 
   @Test

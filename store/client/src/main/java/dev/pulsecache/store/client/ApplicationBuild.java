@@ -104,18 +104,26 @@ public final class ApplicationBuild {
     if (Thread.currentThread().isVirtual()) {
       var _ = registration.exceptionally(_ -> 0L).join();
     }
-    if (registration.state() != Future.State.SUCCESS) {
+    RowBuild registered = convertRegistration(registration);
+    if (registered == null) {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE,
           "this build cannot write untyped JSON until the store has accepted its row " + key);
     }
-    synchronized (this) {
-      if (build == null) {
-        long registeredMs = registration.resultNow();
-        int overlapMs = Math.clamp(clock.getEpochMs() - registeredMs, 0, MAX_OVERLAP_MS);
-        build = new RowBuild(service.hashCode(), registeredMs, overlapMs);
-      }
-      return build;
+    return registered;
+  }
+
+  /** Like {@link #getRowBuild}, but returns null at once if the build is not registered. */
+  @Nullable RowBuild findRowBuild() {
+    return convertRegistration(startRegistration());
+  }
+
+  private synchronized @Nullable RowBuild convertRegistration(Future<Long> registration) {
+    if (build == null && registration.state() == Future.State.SUCCESS) {
+      long registeredMs = registration.resultNow();
+      int overlapMs = Math.clamp(clock.getEpochMs() - registeredMs, 0, MAX_OVERLAP_MS);
+      build = new RowBuild(service.hashCode(), registeredMs, overlapMs);
     }
+    return build;
   }
 }

@@ -29,7 +29,7 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
 
   private static final int STAMP_BYTES = Integer.BYTES + Long.BYTES;
 
-  /** Set in a stamp's version if its build follows, which needs cluster version 3. */
+  /** Set in a stamp's version if its builds follow, which needs cluster version 3. */
   private static final int BUILD_FLAG = 1 << 31;
 
   private static final int BUILD_BYTES = 2 * Integer.BYTES + Long.BYTES;
@@ -87,22 +87,26 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
     return new RowStamp(
         version & ~BUILD_FLAG,
         input.readLong(),
-        (version & BUILD_FLAG) == 0
-            ? null
-            : new RowBuild(input.readInt(), input.readLong(), input.readInt()));
+        (version & BUILD_FLAG) == 0 ? List.of() : FieldCodec.readList(input, KeyValue::readBuild));
   }
 
   static void writeStamp(ByteBuf output, RowStamp stamp) {
-    RowBuild build = stamp.build();
-    output
-        .writeInt(stamp.version() | (build == null ? 0 : BUILD_FLAG))
-        .writeLong(stamp.fingerprint());
-    if (build != null) {
-      output
-          .writeInt(build.serviceHash())
-          .writeLong(build.firstStartMs())
-          .writeInt(build.overlapMs());
+    boolean hasBuilds = !stamp.builds().isEmpty();
+    output.writeInt(stamp.version() | (hasBuilds ? BUILD_FLAG : 0)).writeLong(stamp.fingerprint());
+    if (hasBuilds) {
+      FieldCodec.writeList(output, stamp.builds(), KeyValue::writeBuild);
     }
+  }
+
+  static RowBuild readBuild(ByteBuf input) {
+    return new RowBuild(input.readInt(), input.readLong(), input.readInt());
+  }
+
+  static void writeBuild(RowBuild build, ByteBuf output) {
+    output
+        .writeInt(build.serviceHash())
+        .writeLong(build.firstStartMs())
+        .writeInt(build.overlapMs());
   }
 
   /** Returns the number of bytes that {@link #writeTo} writes. */
@@ -112,7 +116,7 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
         + key.length
         + (value == null ? 0 : value.length)
         + (hasStampBytes ? STAMP_BYTES : 0)
-        + (stamp.build() == null ? 0 : BUILD_BYTES);
+        + (stamp.builds().isEmpty() ? 0 : Integer.BYTES + stamp.builds().size() * BUILD_BYTES);
   }
 
   public KeyValue withoutStamp() {
@@ -120,7 +124,7 @@ public record KeyValue(byte[] key, byte @Nullable [] value, RowStamp stamp) {
   }
 
   public KeyValue withoutBuild() {
-    return new KeyValue(key, value, stamp.withBuild(null));
+    return new KeyValue(key, value, stamp.withoutBuilds());
   }
 
   /** Returns whether {@code other} has the same value and stamp. */

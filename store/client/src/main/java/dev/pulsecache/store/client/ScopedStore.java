@@ -15,7 +15,7 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
-import dev.pulsecache.api.internal.RowBuild;
+import dev.pulsecache.api.internal.UpdateCaller;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
@@ -158,7 +158,8 @@ final class ScopedStore implements StoreWriter {
   public <V, A, R> CallFuture<R> updateAsync(
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
     List<Batch.Operation> operations =
-        reads.protectUnseenFields(new Batch().update(key, function, argument).getOperations());
+        addBuild(
+            reads.protectUnseenFields(new Batch().update(key, function, argument).getOperations()));
     List<WriteOperation> encoded = List.of(encodeOperation(operations.getFirst()));
     return sequencer.startWrite(
         operations,
@@ -201,17 +202,25 @@ final class ScopedStore implements StoreWriter {
   }
 
   private List<Batch.Operation> addBuild(List<Batch.Operation> operations) {
-    if (operations.stream().noneMatch(ScopedStore::putsOpenContent)) {
-      return operations;
+    return operations.stream().map(this::addBuild).toList();
+  }
+
+  private Batch.Operation addBuild(Batch.Operation operation) {
+    if (operation instanceof Batch.Put put && putsOpenContent(put)) {
+      ApplicationBuild build = client.findBuild();
+      return build == null
+          ? put
+          : new Batch.Put(put.key(), put.value(), put.writer().withBuild(build.getRowBuild()));
     }
-    RowBuild build = client.findRowBuild();
-    return operations.stream()
-        .map(
-            operation ->
-                operation instanceof Batch.Put put && putsOpenContent(put)
-                    ? new Batch.Put(put.key(), put.value(), put.writer().withBuild(build))
-                    : operation)
-        .toList();
+    if (operation instanceof Batch.Apply apply && apply.caller() != null) {
+      // Only the store sees whether the new row is JSON, and so needs a registered build.
+      ApplicationBuild build = client.findBuild();
+      return apply.withCaller(
+          build == null
+              ? null
+              : new UpdateCaller(apply.caller().functionHash(), build.findRowBuild()));
+    }
+    return operation;
   }
 
   private static boolean putsOpenContent(Batch.Operation operation) {
@@ -277,7 +286,8 @@ final class ScopedStore implements StoreWriter {
               apply.argumentFingerprint(),
               apply.functionTableName().equals(apply.key().getTable().getName())
                   ? null
-                  : apply.functionTableName());
+                  : apply.functionTableName(),
+              apply.caller());
     };
   }
 

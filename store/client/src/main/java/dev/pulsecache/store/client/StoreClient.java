@@ -2,7 +2,6 @@ package dev.pulsecache.store.client;
 
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.Clock;
@@ -119,13 +118,13 @@ public final class StoreClient implements NodeStore {
   }
 
   /** Returns null if the instance has no build, or if the store keeps none yet. */
-  @Nullable RowBuild findRowBuild() {
+  @Nullable ApplicationBuild findBuild() {
     ApplicationBuild current = build;
     if (current == null) {
       return null;
     }
     current.awaitRegistration(); // Its answer shows the cluster version.
-    return getClusterVersion().isAtLeast(ClusterVersion.V3) ? current.getRowBuild() : null;
+    return getClusterVersion().isAtLeast(ClusterVersion.V3) ? current : null;
   }
 
   public ExternalReads getExternalReads() {

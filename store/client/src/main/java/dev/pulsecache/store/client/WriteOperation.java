@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.internal.EncodedUpdates;
+import dev.pulsecache.api.internal.RowBuild;
 import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.api.internal.RowWriter;
+import dev.pulsecache.api.internal.UpdateCaller;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -21,6 +23,9 @@ public sealed interface WriteOperation {
   // These two need cluster version 2.
   byte PUT_WITH_STAMP_TYPE = 5;
   byte APPLY_WITH_FINGERPRINT_TYPE = 6;
+
+  /** Needs cluster version 3. */
+  byte APPLY_WITH_CALLER_TYPE = 7;
 
   /** Returns the key, with the expected value, the new value or the function's argument. */
   KeyValue operand();
@@ -49,14 +54,15 @@ public sealed interface WriteOperation {
       KeyValue operand,
       String functionName,
       long argumentFingerprint,
-      @Nullable String functionTableName)
+      @Nullable String functionTableName,
+      @Nullable UpdateCaller caller)
       implements WriteOperation {
     public Apply(KeyValue operand, String functionName) {
-      this(operand, functionName, EncodedUpdates.NO_FINGERPRINT, null);
+      this(operand, functionName, EncodedUpdates.NO_FINGERPRINT, null, null);
     }
 
     Apply withFunctionTable(String tableName) {
-      return new Apply(operand, functionName, argumentFingerprint, tableName);
+      return new Apply(operand, functionName, argumentFingerprint, tableName, caller);
     }
   }
 
@@ -91,7 +97,15 @@ public sealed interface WriteOperation {
       }
       case APPLY_TYPE -> new Apply(operand, FieldCodec.readString(input));
       case APPLY_WITH_FINGERPRINT_TYPE ->
-          new Apply(operand, FieldCodec.readString(input), input.readLong(), null);
+          new Apply(operand, FieldCodec.readString(input), input.readLong(), null, null);
+      case APPLY_WITH_CALLER_TYPE ->
+          new Apply(
+              operand,
+              FieldCodec.readString(input),
+              input.readLong(),
+              null,
+              new UpdateCaller(
+                  input.readLong(), input.readBoolean() ? KeyValue.readBuild(input) : null));
       default -> throw new IllegalArgumentException("unknown write operation type " + type);
     };
   }
@@ -107,6 +121,14 @@ public sealed interface WriteOperation {
       case Expect _ -> output.writeByte(EXPECT_TYPE);
       case Put(_, RowWriter writer) when writer != null -> writeWriter(output, writer, writers);
       case Put _ -> output.writeByte(PUT_TYPE);
+      case Apply(_, String name, long fingerprint, _, UpdateCaller caller) when caller != null -> {
+        FieldCodec.writeString(output.writeByte(APPLY_WITH_CALLER_TYPE), name);
+        RowBuild build = caller.build();
+        output.writeLong(fingerprint).writeLong(caller.functionHash()).writeBoolean(build != null);
+        if (build != null) {
+          KeyValue.writeBuild(build, output);
+        }
+      }
       case Apply apply when apply.argumentFingerprint == EncodedUpdates.NO_FINGERPRINT ->
           FieldCodec.writeString(output.writeByte(APPLY_TYPE), apply.functionName);
       case Apply apply -> {

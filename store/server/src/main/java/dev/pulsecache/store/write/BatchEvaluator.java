@@ -181,7 +181,8 @@ public final class BatchEvaluator {
                 readStamp(key, writeRows),
                 current,
                 requireNonNull(row.value(), "argument"),
-                apply.argumentFingerprint());
+                apply.argumentFingerprint(),
+                apply.caller());
         row = new KeyValue(row.key(), update.value(), keepsStamps ? update.stamp() : RowStamp.NONE);
         result = update.result();
         updaters.put(key, function);

@@ -1,13 +1,16 @@
-package dev.pulsecache.launcher;
+package dev.pulsecache.store.client;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.CodeSource;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
@@ -21,12 +24,12 @@ import java.util.zip.ZipFile;
  * Identifies the code of a service by its classes and the endpoints that it registers. The id
  * depends on no timestamp, path or packaging, so separate builds of one source agree.
  */
-final class BuildIds {
+public final class BuildIds {
   private static final String CLASS_SUFFIX = ".class";
 
   private BuildIds() {}
 
-  static String computeBuildId(List<URL> classPath, Collection<String> endpointNames)
+  public static String computeBuildId(List<URL> classPath, Collection<String> endpointNames)
       throws IOException {
     SortedSet<Long> checksums = new TreeSet<>();
     for (URL url : classPath) {
@@ -41,6 +44,25 @@ final class BuildIds {
     checksums.forEach(hash::putLong);
     endpointNames.stream().sorted().forEach(hash::putString);
     return Long.toHexString(hash.getAsLong());
+  }
+
+  /**
+   * Returns the id of an application that starts its own JVM. The location of {@code
+   * applicationClass} counts too, because another loader than that of the class path may have it.
+   */
+  public static String computeBuildId(Class<?> applicationClass) throws IOException {
+    List<URL> classPath = new ArrayList<>();
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      if (!entry.isEmpty() && Files.exists(Path.of(entry))) {
+        classPath.add(Path.of(entry).toUri().toURL());
+      }
+    }
+    CodeSource source = applicationClass.getProtectionDomain().getCodeSource();
+    URL location = source == null ? null : source.getLocation();
+    if (location != null && location.getProtocol().equals("file")) {
+      classPath.add(location);
+    }
+    return computeBuildId(classPath, List.of());
   }
 
   private static void addDirectory(Path directory, SortedSet<Long> checksums) throws IOException {

@@ -1,4 +1,4 @@
-package dev.pulsecache.launcher;
+package dev.pulsecache.store.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
