@@ -43,11 +43,19 @@ public final class Batch {
       byte[] argument,
       long argumentFingerprint,
       String functionTableName,
-      @Nullable UpdateCaller caller)
+      @Nullable UpdateCaller caller,
+      boolean mustKeepRow)
       implements Operation {
     /** Creates an update whose function is declared for the table of {@code key}. */
     public Apply(Key<?> key, String functionName, byte[] argument, long argumentFingerprint) {
-      this(key, functionName, argument, argumentFingerprint, key.getTable().getName(), null);
+      this(
+          key,
+          functionName,
+          argument,
+          argumentFingerprint,
+          key.getTable().getName(),
+          null,
+          /* mustKeepRow= */ false);
     }
 
     /** Creates an update that describes no type. */
@@ -57,7 +65,25 @@ public final class Batch {
 
     public Apply withCaller(@Nullable UpdateCaller newCaller) {
       return new Apply(
-          key, functionName, argument, argumentFingerprint, functionTableName, newCaller);
+          key,
+          functionName,
+          argument,
+          argumentFingerprint,
+          functionTableName,
+          newCaller,
+          mustKeepRow);
+    }
+
+    /** Returns an update that the store refuses if the function deletes the row. */
+    public Apply withKeptRow() {
+      return new Apply(
+          key,
+          functionName,
+          argument,
+          argumentFingerprint,
+          functionTableName,
+          caller,
+          /* mustKeepRow= */ true);
     }
   }
 
@@ -98,7 +124,8 @@ public final class Batch {
             EncodedUpdates.encodeArgument(codec, argument),
             EncodedUpdates.computeArgumentFingerprint(codec, argument),
             function.table().getName(),
-            EncodedUpdates.describeCaller(function.table(), function.body())));
+            EncodedUpdates.describeCaller(function.table(), function.body()),
+            /* mustKeepRow= */ false));
   }
 
   public List<Operation> getOperations() {

@@ -60,7 +60,8 @@ public record UpdateFunction<V, A, R>(
             currentValue,
             argument,
             EncodedUpdates.NO_FINGERPRINT,
-            /* caller= */ null);
+            /* caller= */ null,
+            /* completesKeptRows= */ false);
     return new Update<>(outcome.value(), outcome.result());
   }
 }

@@ -18,6 +18,8 @@ public final class EncodedUpdates {
   /** Stands for the fingerprint of a caller that sends none, which skips the comparison. */
   public static final long NO_FINGERPRINT = 0;
 
+  private static final byte KEPT_ROW_MARK = '\r';
+
   /** The new row, whose {@code value} is null if it is deleted, and the caller's result. */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
   public record Outcome(byte @Nullable [] value, RowStamp stamp, byte[] result) {}
@@ -74,6 +76,28 @@ public final class EncodedUpdates {
                         NO_FINGERPRINT, CustomCodecTypes.streamFingerprints(argument).toList()));
   }
 
+  /**
+   * Adds the fields of other versions in {@code row} to {@code result}, which encodes it, with a
+   * mark that tells it from a deleted row.
+   */
+  private static <V> byte[] completeResult(
+      UpdateFunction<V, ?, ?> function, byte @Nullable [] row, byte[] result) {
+    RowSchema schema =
+        Arrays.equals(row, result) ? null : function.table().getRowType().findSchema(result);
+    byte[] merged = schema == null ? result : schema.mergeUnknownFields(row, result);
+    if (Arrays.equals(merged, result)) {
+      return result;
+    }
+    byte[] marked = Arrays.copyOf(merged, merged.length + 1);
+    marked[merged.length] = KEPT_ROW_MARK;
+    return marked;
+  }
+
+  /** Returns whether {@code result} is marked as a row that its function has not deleted. */
+  public static boolean isKeptRow(byte[] result) {
+    return result.length > 0 && result[result.length - 1] == KEPT_ROW_MARK;
+  }
+
   /** Returns null unless the rows of {@code table} can have open content. */
   public static @Nullable UpdateCaller describeCaller(Table<?> table, Object functionBody) {
     return table.getRowType().mayHaveOpenContent()
@@ -92,6 +116,8 @@ public final class EncodedUpdates {
    * Applies {@code function} to the row {@code stored}, which is null if absent.
    *
    * @param caller null if the caller has no build, or the store keeps none
+   * @param completesKeptRows whether a row that the function returns and keeps gets the fields of
+   *     other versions. A caller before cluster version 3 would take it for a deleted row.
    * @throws TypeConflictException if the update could lose data
    */
   public static <V, A, R> Outcome applyFunction(
@@ -100,7 +126,8 @@ public final class EncodedUpdates {
       byte @Nullable [] stored,
       byte[] argument,
       long argumentFingerprint,
-      @Nullable UpdateCaller caller) {
+      @Nullable UpdateCaller caller,
+      boolean completesKeptRows) {
     RowType<V> rowType = function.table().getRowType();
     rowType.checkRow(storedStamp, stored);
     A decodedArgument = decodeArgument(function, argument, argumentFingerprint);
@@ -119,6 +146,13 @@ public final class EncodedUpdates {
         value == null
             ? new Outcome(null, RowStamp.NONE, result)
             : replaceRow(function, storedStamp, stored, value, argument, caller, result);
+    if (completesKeptRows && value != null && returnsRowType(function)) {
+      boolean isNewRow = value.equals(update.result());
+      if (isNewRow || isSameObject(current.orElse(null), update.result())) {
+        result = completeResult(function, isNewRow ? outcome.value() : stored, result);
+        outcome = new Outcome(outcome.value(), outcome.stamp(), result);
+      }
+    }
     if (argumentFingerprint == NO_FINGERPRINT
         && stored != null
         && JsonCodec.findSchema(function.argumentCodec()) != null) {
@@ -214,6 +248,15 @@ public final class EncodedUpdates {
             .apply(Optional.of(codec.decode(stored)), function.argumentCodec().decode(argument))
             .value();
     return value == null ? new byte[0] : JsonCodec.encodeRow(codec, value);
+  }
+
+  /** Explains why {@code function} may not delete a row that its caller has read. */
+  public static TypeConflictException createDeleteConflict(UpdateFunction<?, ?, ?> function) {
+    return new TypeConflictException(
+        ("update function %s deletes a row of table %s that has fields of another version, and the"
+                + " handler may have copied it without them; put the object that it has read, or"
+                + " finish the deployment")
+            .formatted(function.name(), function.table()));
   }
 
   private static TypeConflictException createCodeConflict(

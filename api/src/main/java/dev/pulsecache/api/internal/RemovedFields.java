@@ -94,7 +94,17 @@ final class RemovedFields {
     certainCounts = FieldCounts.tryParse(stored);
     changedObjectsParser = () -> new ChangedObjects(stored, replacement);
     FieldCounts counts = FieldCounts.tryParse(replacement);
-    return counts == null ? List.of() : readRow(stored, tree, counts, /* mayHaveMoved= */ false);
+    if (counts == null || certainCounts == null) {
+      return List.of();
+    }
+    boolean mayHaveMoved =
+        counts.hasMoreObjectsThan(certainCounts) && certainCounts.hasMoreObjectsThan(counts);
+    List<Member> removed =
+        new ArrayList<>(readRow(stored, tree, counts, /* mayHaveMoved= */ false));
+    if (mayHaveMoved && removed.size() < maxMemberCount) {
+      Stream.ofNullable(getChangedObjects().findMemberLostInMove()).forEach(removed::add);
+    }
+    return removed;
   }
 
   /**
@@ -218,10 +228,14 @@ final class RemovedFields {
     } else if (lostCount <= 0 || after.countMembers(memberPath) == after.countObjects(path)) {
       return false;
     }
+    return getChangedObjects().lacksMember(path, memberPath);
+  }
+
+  private ChangedObjects getChangedObjects() {
     if (changedObjects == null) {
       changedObjects = requireNonNull(changedObjectsParser).get();
     }
-    return changedObjects.lacksMember(path, memberPath);
+    return changedObjects;
   }
 
   private void visitValue(int index, Object value, FieldPath path, @Nullable Object counterpart) {
@@ -265,7 +279,7 @@ final class RemovedFields {
   }
 
   @SuppressWarnings("unchecked") // JsonTrees creates only maps of this type.
-  private static Map<String, Object> getFields(@Nullable Object tree) {
+  static Map<String, Object> getFields(@Nullable Object tree) {
     return tree instanceof Map<?, ?> fields ? (Map<String, Object>) fields : Map.of();
   }
 

@@ -284,7 +284,8 @@ class RowStampTest {
             stored,
             "1".getBytes(UTF_8),
             EncodedUpdates.NO_FINGERPRINT,
-            /* caller= */ null);
+            /* caller= */ null,
+            /* completesKeptRows= */ false);
     stored = outcome.value();
     storedStamp = outcome.stamp();
   }

@@ -80,7 +80,8 @@ class UpdateVersionsTest {
                 CAKE.getBytes(UTF_8),
                 apply.argument(),
                 apply.argumentFingerprint(),
-                /* caller= */ null)
+                /* caller= */ null,
+                /* completesKeptRows= */ false)
             .value(),
         UTF_8);
   }

@@ -15,6 +15,7 @@ import dev.pulsecache.store.client.ApplicationBuild;
 import dev.pulsecache.store.client.ReservedTables;
 import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -71,6 +72,9 @@ final class ApplicationVersion implements AutoCloseable {
   /** Completes when no caller serves a result of an earlier process with this instance's id. */
   private final CompletableFuture<Boolean> predecessorLeaseExpiry = new CompletableFuture<>();
 
+  /** Completes when the client has the declared version's build, or no version is declared. */
+  private final CompletableFuture<Boolean> buildLoad = new CompletableFuture<>();
+
   /** Runs the store operations, in order. */
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
@@ -97,7 +101,27 @@ final class ApplicationVersion implements AutoCloseable {
     awaitPredecessorLease(clock, clock.getMonotonicNs() + leaseNs);
     if (hasStore()) {
       executor.execute(this::loadVersion);
+    } else {
+      buildLoad.complete(true);
     }
+  }
+
+  /**
+   * Completes when a write can name the application's build. A write without it could erase the
+   * members of a later version. Fails with a {@link ServiceException} after a timeout.
+   */
+  CompletableFuture<?> awaitBuild() {
+    return buildLoad.isDone()
+        ? buildLoad
+        : buildLoad
+            .copy()
+            .orTimeout(node.getConfig().requestTimeout().toNanos(), TimeUnit.NANOSECONDS)
+            .exceptionally(
+                _ -> {
+                  throw new ServiceException(
+                      ServiceException.Kind.UNAVAILABLE,
+                      "the sidecar has not read the application's version from the store yet");
+                });
   }
 
   /**
@@ -160,8 +184,9 @@ final class ApplicationVersion implements AutoCloseable {
       node.createDetachedContext()
           .getStore()
           .get(key)
-          .filter(declaration -> currentVersion.compareAndSet(null, declaration.version()))
-          .ifPresent(declaration -> setBuild(declaration.version()));
+          .ifPresent(declaration -> currentVersion.compareAndSet(null, declaration.version()));
+      Optional.ofNullable(currentVersion.get()).ifPresent(this::setBuild);
+      buildLoad.complete(true);
     } catch (ServiceException _) {
       if (currentVersion.get() == null) {
         var _ = executor.schedule(this::loadVersion, LOAD_RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
@@ -179,6 +204,7 @@ final class ApplicationVersion implements AutoCloseable {
     }
     build.tryRegistration();
     client.setBuild(build);
+    buildLoad.complete(true);
   }
 
   private void storeVersion() {

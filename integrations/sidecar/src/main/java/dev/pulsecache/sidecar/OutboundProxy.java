@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +130,11 @@ record OutboundProxy(
     }
     RequestTarget target = RequestTarget.parse(uri);
     if (target.path().equals("/store") || target.path().startsWith("/store/")) {
-      return store.startOperation(context, exchange, target);
+      CompletableFuture<?> build = version.awaitBuild();
+      return build.state() == Future.State.SUCCESS || exchange.isSafe()
+          ? store.startOperation(context, exchange, target)
+          : build.thenComposeAsync(
+              _ -> store.startOperation(context, exchange, target), this::runOnLoop);
     }
     if (!target.path().startsWith("/postgres/")) {
       throw new ProblemException(

@@ -94,6 +94,23 @@ class OutboundProxyTest extends SidecarTestBase {
   }
 
   @Test
+  void restartedSidecarWritesOnlyWithTheDeclaredVersion() throws Exception {
+    String put = "PUT /store/product?key=[2]";
+    String cake = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
+    shop.sendOutbound("PUT /version/first", "", null);
+    shop.sendOutbound("PUT /version/second", "", null);
+    assertThat(shop.sendOutbound(put, cake, "none").statusCode()).isEqualTo(200);
+    shop.sendOutbound("PUT /version/first", "", null);
+
+    for (int restart = 0; restart < 3; restart++) {
+      shop.restartSidecar();
+
+      assertThat(shop.sendOutbound(put, "{\"name\":\"pie\"}", "none").statusCode()).isEqualTo(503);
+    }
+    assertThat(shop.sendOutbound("GET /store/product?key=[2]", "", "none").body()).isEqualTo(cake);
+  }
+
+  @Test
   void refusesAWriteOfAnOlderVersion() throws Exception {
     String batch = "[{\"op\": \"put\", \"table\": \"offer\", \"key\": [1], \"value\": 3%s}]";
     shop.sendOutbound("PUT /store/offer?key=[1]", "1", "none");

@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,6 +252,27 @@ class RollbackTest extends GroupTestBase {
         .allMatch(id -> Files.exists(group.getDataDirectory(id).resolve("incomplete")));
     group.acceptLoss();
     group.waitForValues("first", "acknowledged");
+  }
+
+  /** A power loss would otherwise restore the index, which is beyond every log. */
+  @Test
+  void acceptedLossResetsTheCommitRecordDurably() throws IOException {
+    writeAndStop();
+    rebootHosts();
+    rollBack(/* currentRecordIds= */ List.of("e"));
+    group.startReplicas();
+    Path events = directory.resolve("syncs.jfr");
+
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+      recording.start();
+      group.acceptLoss();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> event.getString("path"))
+        .contains(group.getSyncRecordFile("e") + ".committed");
   }
 
   private void assertRefusalUntilTheLossIsAccepted() throws IOException {

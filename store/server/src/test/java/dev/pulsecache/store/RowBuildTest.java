@@ -347,6 +347,25 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  void earlierBuildRemovesNoMemberOfANestedOrMovedElement() {
+    startStore();
+    startDeployment();
+    String stored =
+        "{'lines':[{'sku':1,'item':%s},{'sku':2,'item':%s}],'saved':[]}".replace('\'', '"');
+    String nested = "{'lines':[{'sku':1,'item':%s}],'saved':[]}".replace('\'', '"');
+    String moved =
+        "{'lines':[{'sku':2,'item':%2$s}],'saved':[{'sku':1,'item':%1$s}]}".replace('\'', '"');
+    String rebuilt = PIE.replace("pie", "cake");
+    putProduct(READER, "cart", stored.formatted(CAKE, rebuilt));
+
+    for (String replacement :
+        List.of(nested.formatted(rebuilt), moved.formatted(rebuilt, rebuilt))) {
+      assertOldBuildIsRefused(PRODUCTS.getKey("cart"), replacement.getBytes(UTF_8));
+    }
+    putProduct(WRITER, "cart", moved.formatted(CAKE, rebuilt));
+  }
+
+  @Test
   void earlierBuildRemovesNoMemberWhileItRemovesAnotherElement() {
     startStore();
     startDeployment();

@@ -95,6 +95,19 @@ final class RowEvolutionTest {
           OldUser.class,
           (user, _) -> new Update<>(user.orElseThrow(), user.orElseThrow()));
 
+  private static final Table<OldUser> OLD_GROUPS =
+      Table.of("user_groups", OldUser.class).withPartitionParts(1);
+  private static final Table<NewUser> NEW_GROUPS =
+      Table.of("user_groups", NewUser.class).withPartitionParts(1);
+  private static final UpdateFunction<OldUser, Boolean, OldUser> TOUCH_GROUP =
+      UpdateFunction.of(
+          "touch_group",
+          OLD_GROUPS,
+          Boolean.class,
+          OldUser.class,
+          (user, keepsRow) ->
+              new Update<>(keepsRow ? user.orElseThrow() : null, user.orElseThrow()));
+
   private static StoreCluster cluster;
 
   @BeforeAll
@@ -109,6 +122,7 @@ final class RowEvolutionTest {
               registry.addUpdateFunction(ADD_VISITS);
               registry.addUpdateFunction(TAKE);
               registry.addUpdateFunction(TOUCH);
+              registry.addUpdateFunction(TOUCH_GROUP);
             });
   }
 
@@ -274,6 +288,46 @@ final class RowEvolutionTest {
           store.put(OLD_USERS.getKey("visited-next"), user);
           store.delete(OLD_USERS.getKey("visited"));
           assertThat(store.get(NEW_USERS.getKey("visited-next"))).hasValue(new NewUser(1, "a"));
+        });
+  }
+
+  @Test
+  void rowThatAFunctionReturnsAndKeepsHasTheNewField() {
+    Key<OldUser> source = OLD_GROUPS.getKey("returned", 1);
+    runWithStore(store -> store.put(NEW_GROUPS.getKey("returned", 1), new NewUser(1, "a")));
+    runWithStore(
+        store -> {
+          OldUser user = store.update(source, TOUCH_GROUP, true);
+          store.commit(new Batch().put(OLD_GROUPS.getKey("returned", 2), user).delete(source));
+          assertThat(store.get(NEW_GROUPS.getKey("returned", 2))).hasValue(new NewUser(1, "a"));
+        });
+  }
+
+  @Test
+  void putAfterAnUpdateRestoresNoOutdatedField() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("outdated"), new NewUser(1, "a"));
+          OldUser user = store.update(OLD_USERS.getKey("outdated"), TOUCH, true);
+          store.put(NEW_USERS.getKey("outdated"), new NewUser(1, "b"));
+          store.put(OLD_USERS.getKey("outdated"), user);
+          assertThat(store.get(NEW_USERS.getKey("outdated"))).hasValue(new NewUser(1, "b"));
+        });
+  }
+
+  @Test
+  void functionDeletesNoRowWhoseCopyLacksAField() {
+    Key<OldUser> source = OLD_GROUPS.getKey("deleted", 1);
+    runWithStore(store -> store.put(NEW_GROUPS.getKey("deleted", 1), new NewUser(1, "a")));
+    runWithStore(
+        store -> {
+          var copy = new OldUser(store.get(source).orElseThrow().visits() + 1);
+          Key<OldUser> target = OLD_GROUPS.getKey("deleted", 2);
+          assertRefused(
+              () -> store.commit(new Batch().put(target, copy).update(source, TOUCH_GROUP, false)),
+              "may have copied it");
+          store.commit(new Batch().put(target, copy).update(source, TOUCH_GROUP, true));
+          assertThat(store.get(NEW_GROUPS.getKey("deleted", 1))).hasValue(new NewUser(1, "a"));
         });
   }
 

@@ -7,6 +7,7 @@ import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.PartialRow;
 import dev.pulsecache.api.internal.RowWriter;
@@ -60,11 +61,12 @@ final class RowReads {
 
   /** Records a row that an update function returns, which it may have deleted. */
   <V> void recordResult(Key<V> key, byte[] body, V value) {
-    // Only a deleted row is returned with the fields of other versions.
     if (PartialRow.findPartialRow(key.getTable(), body, value) != null) {
       recordRow(key, body, value);
-      synchronized (this) {
-        recordDelete(key);
+      if (!EncodedUpdates.isKeptRow(body)) {
+        synchronized (this) {
+          recordDelete(key);
+        }
       }
     }
   }
@@ -111,7 +113,8 @@ final class RowReads {
     }
     deletedKeys.retainAll(partialRows.keySet());
     deletedKeys.forEach(key -> checkDelete(key, recreatedKeys.contains(key)));
-    List<Batch.Operation> completed = copies.stream().map(this::restoreFields).toList();
+    List<Batch.Operation> completed =
+        copies.stream().map(this::restoreFields).map(this::forbidDelete).toList();
     deletedKeys.forEach(this::recordDelete);
     return completed;
   }
@@ -144,6 +147,20 @@ final class RowReads {
     if (!deletedRowsByKey.isEmpty()) {
       operations.forEach(operation -> deletedRowsByKey.remove(operation.key()));
     }
+  }
+
+  /**
+   * Only the store sees whether an update function deletes the row that the run may have copied.
+   */
+  private Batch.Operation forbidDelete(Batch.Operation operation) {
+    if (operation instanceof Batch.Apply apply && partialRows.containsKey(apply.key())) {
+      try {
+        checkDelete(apply.key(), /* isRecreated= */ false);
+      } catch (ServiceException _) {
+        return apply.withKeptRow();
+      }
+    }
+    return operation;
   }
 
   private void checkDelete(Key<?> key, boolean isRecreated) {

@@ -167,7 +167,7 @@ final class ScopedStore implements StoreWriter {
         null);
   }
 
-  /** A function that deletes its row may return it, for the handler to put elsewhere. */
+  /** A function may return its row, for the handler to put elsewhere. */
   private <V, R> R decodeResult(Key<V> key, UpdateFunction<V, ?, R> function, byte[] body) {
     if (!EncodedUpdates.returnsRowType(function)) {
       return JsonCodec.decodeResponse(function.resultCodec(), body);
@@ -287,7 +287,8 @@ final class ScopedStore implements StoreWriter {
               apply.functionTableName().equals(apply.key().getTable().getName())
                   ? null
                   : apply.functionTableName(),
-              apply.caller());
+              apply.caller(),
+              apply.mustKeepRow());
     };
   }
 

@@ -124,6 +124,9 @@ public final class StoreClient implements NodeStore {
       return null;
     }
     current.awaitRegistration(); // Its answer shows the cluster version.
+    if (getClusterVersion() == ClusterVersion.OLDEST) {
+      var _ = current.getRowBuild(); // Perhaps no replica has answered yet.
+    }
     return getClusterVersion().isAtLeast(ClusterVersion.V3) ? current : null;
   }
 

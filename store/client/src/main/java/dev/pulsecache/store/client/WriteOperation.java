@@ -49,20 +49,38 @@ public sealed interface WriteOperation {
    *
    * @param functionTableName the table for which the caller declares the function, or null if that
    *     is the key's. {@link WriteRequest} encodes it.
+   * @param mustKeepRow whether the store refuses a deletion. {@link WriteRequest} encodes it.
    */
   record Apply(
       KeyValue operand,
       String functionName,
       long argumentFingerprint,
       @Nullable String functionTableName,
-      @Nullable UpdateCaller caller)
+      @Nullable UpdateCaller caller,
+      boolean mustKeepRow)
       implements WriteOperation {
     public Apply(KeyValue operand, String functionName) {
-      this(operand, functionName, EncodedUpdates.NO_FINGERPRINT, null, null);
+      this(
+          operand,
+          functionName,
+          EncodedUpdates.NO_FINGERPRINT,
+          null,
+          null,
+          /* mustKeepRow= */ false);
     }
 
     Apply withFunctionTable(String tableName) {
-      return new Apply(operand, functionName, argumentFingerprint, tableName, caller);
+      return new Apply(operand, functionName, argumentFingerprint, tableName, caller, mustKeepRow);
+    }
+
+    Apply withKeptRow() {
+      return new Apply(
+          operand,
+          functionName,
+          argumentFingerprint,
+          functionTableName,
+          caller,
+          /* mustKeepRow= */ true);
     }
   }
 
@@ -97,7 +115,13 @@ public sealed interface WriteOperation {
       }
       case APPLY_TYPE -> new Apply(operand, FieldCodec.readString(input));
       case APPLY_WITH_FINGERPRINT_TYPE ->
-          new Apply(operand, FieldCodec.readString(input), input.readLong(), null, null);
+          new Apply(
+              operand,
+              FieldCodec.readString(input),
+              input.readLong(),
+              null,
+              null,
+              /* mustKeepRow= */ false);
       case APPLY_WITH_CALLER_TYPE ->
           new Apply(
               operand,
@@ -105,7 +129,8 @@ public sealed interface WriteOperation {
               input.readLong(),
               null,
               new UpdateCaller(
-                  input.readLong(), input.readBoolean() ? KeyValue.readBuild(input) : null));
+                  input.readLong(), input.readBoolean() ? KeyValue.readBuild(input) : null),
+              /* mustKeepRow= */ false);
       default -> throw new IllegalArgumentException("unknown write operation type " + type);
     };
   }
@@ -121,7 +146,8 @@ public sealed interface WriteOperation {
       case Expect _ -> output.writeByte(EXPECT_TYPE);
       case Put(_, RowWriter writer) when writer != null -> writeWriter(output, writer, writers);
       case Put _ -> output.writeByte(PUT_TYPE);
-      case Apply(_, String name, long fingerprint, _, UpdateCaller caller) when caller != null -> {
+      case Apply(_, String name, long fingerprint, _, UpdateCaller caller, _)
+          when caller != null -> {
         FieldCodec.writeString(output.writeByte(APPLY_WITH_CALLER_TYPE), name);
         RowBuild build = caller.build();
         output.writeLong(fingerprint).writeLong(caller.functionHash()).writeBoolean(build != null);

@@ -26,6 +26,9 @@ public record WriteRequest(
    */
   private static final String FUNCTION_TABLE_PREFIX = "/";
 
+  /** Likewise tells {@link WriteOperation.Apply#mustKeepRow}. */
+  private static final String KEPT_ROW_NAME = FUNCTION_TABLE_PREFIX;
+
   public WriteRequest(WriteId id, List<WriteOperation> operations) {
     this(id, operations, Map.of());
   }
@@ -50,7 +53,10 @@ public record WriteRequest(
               partCounts.put(name, number);
             } else if (operations.get(number) instanceof WriteOperation.Apply apply) {
               operations.set(
-                  number, apply.withFunctionTable(name.substring(FUNCTION_TABLE_PREFIX.length())));
+                  number,
+                  name.equals(KEPT_ROW_NAME)
+                      ? apply.withKeptRow()
+                      : apply.withFunctionTable(name.substring(FUNCTION_TABLE_PREFIX.length())));
             }
           }
           return new WriteRequest(WriteId.readFrom(input), operations, partCounts);
@@ -80,6 +86,11 @@ public record WriteRequest(
                 if (operations.get(index) instanceof WriteOperation.Apply apply
                     && apply.functionTableName() != null) {
                   FieldCodec.writeString(output, FUNCTION_TABLE_PREFIX + apply.functionTableName());
+                  output.writeInt(index);
+                }
+                if (operations.get(index) instanceof WriteOperation.Apply apply
+                    && apply.mustKeepRow()) {
+                  FieldCodec.writeString(output, KEPT_ROW_NAME);
                   output.writeInt(index);
                 }
               }

@@ -15,8 +15,8 @@ import java.util.Objects;
  * A replica's commit index, in a file beside its {@link SyncRecord}. A sync record exposes only its
  * own disk, which the group must survive. A commit index beyond every log exposes the whole group.
  *
- * <p>The file is never synced, because any earlier version is true as well. It has a hash of the
- * directory id, because the record of another directory may be left from another store.
+ * <p>A higher index is not synced, because the earlier one is true as well. The file has a hash of
+ * the directory id, because the record of another directory may be left from another store.
  */
 public final class CommitRecord {
   /** What the file holds. */
@@ -52,9 +52,13 @@ public final class CommitRecord {
         : Content.EMPTY;
   }
 
-  public void writeIndex(long index) throws IOException {
+  /** Set {@code isDurable} if the previous index is no longer true. */
+  public void writeIndex(long index, boolean isDurable) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
       channel.write(encodeContent(index, directoryHash), 0);
+      if (isDurable) {
+        channel.force(/* metaData= */ false);
+      }
     } catch (NoSuchFileException _) {
       // The next write of the sync record creates the directory again.
     }

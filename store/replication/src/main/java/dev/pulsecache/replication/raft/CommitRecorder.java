@@ -6,9 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps the {@link CommitRecord} current without blocking the event loop, to which it is confined.
- */
+/** Keeps the {@link CommitRecord} current. Confined to the event loop. */
 final class CommitRecorder {
   private final @Nullable CommitRecord record;
   private final TaskRunner runner;
@@ -43,9 +41,21 @@ final class CommitRecorder {
   /**
    * Call it before the peers know this start, so that no later one adopts an earlier store's index.
    */
-  void replaceRecordOfOtherDirectory() {
+  void replaceRecordOfOtherDirectory() throws IOException {
     otherIndex = 0;
-    setIndex(index);
+    resetIndex(index);
+  }
+
+  /**
+   * Replaces an index that is no longer true, durably, because a power loss would otherwise restore
+   * it. It blocks, so call it only before the first {@link #setIndex}.
+   */
+  void resetIndex(long newIndex) throws IOException {
+    index = newIndex;
+    if (record != null && newIndex != writtenIndex) {
+      record.writeIndex(newIndex, /* isDurable= */ true);
+      writtenIndex = newIndex;
+    }
   }
 
   long getIndex() {
@@ -59,7 +69,7 @@ final class CommitRecorder {
       isWriting = true;
       runner.runInBackground(
           () -> {
-            target.writeIndex(newIndex);
+            target.writeIndex(newIndex, /* isDurable= */ false);
             return () -> {
               isWriting = false;
               writtenIndex = newIndex;

@@ -481,7 +481,7 @@ final class RecoveryGate {
     if (recovery.isLossAccepted() && !wasLossAccepted) {
       logger.warn(
           "{} trusts {} as it is, because an operator has accepted the loss", localId, directory);
-      commits.setIndex(0);
+      commits.resetIndex(0);
     }
     // A new start id would supersede the directories that the operator may still restore.
     if (recovery.isMajorityLost() || (recovery.isGroupEmpty() && !tryStartCreation(peers))) {
@@ -551,7 +551,7 @@ final class RecoveryGate {
         quarantined = true;
         // Otherwise the record, and so its index, may have come with the data.
         if (!(recordComparison.exposesData() && evidence.isLatestStart(recordedStartNumber))) {
-          commits.setIndex(0);
+          commits.resetIndex(0);
         }
         dataReset.run();
         logTail = null;

@@ -55,6 +55,7 @@ public final class BatchEvaluator {
   /** A client of an earlier release does not tell that it uses a function of another table. */
   private final boolean checksFunctionTables;
 
+  private final boolean completesKeptRows;
   private final long maxRowHeapBytes;
   private final PendingRows.Reservation reservation;
   private final BiConsumer<String, RowKey> functionListener;
@@ -79,6 +80,7 @@ public final class BatchEvaluator {
     this.registry = registry;
     this.keepsStamps = clusterVersion.isAtLeast(ClusterVersion.V2);
     this.checksFunctionTables = clusterVersion.isAtLeast(ClusterVersion.V3);
+    this.completesKeptRows = clusterVersion.isAtLeast(ClusterVersion.V3);
   }
 
   /** Returns the reply to a write that must not be evaluated again, or null. Event loop only. */
@@ -182,7 +184,11 @@ public final class BatchEvaluator {
                 current,
                 requireNonNull(row.value(), "argument"),
                 apply.argumentFingerprint(),
-                apply.caller());
+                apply.caller(),
+                completesKeptRows);
+        if (apply.mustKeepRow() && update.value() == null) {
+          throw EncodedUpdates.createDeleteConflict(function);
+        }
         row = new KeyValue(row.key(), update.value(), keepsStamps ? update.stamp() : RowStamp.NONE);
         result = update.result();
         updaters.put(key, function);
