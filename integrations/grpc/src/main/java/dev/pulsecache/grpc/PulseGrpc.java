@@ -16,6 +16,8 @@ import dev.pulsecache.determinism.allowlist.Profile;
 import dev.pulsecache.determinism.allowlist.TrustedCalls;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.store.client.BuildIds;
+import dev.pulsecache.store.client.StoreClient;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -62,8 +64,11 @@ public final class PulseGrpc implements AutoCloseable {
   public static PulseGrpc start(Class<?> applicationClass, Path clusterFile, String instanceId)
       throws IOException {
     ApplicationCode.addOrganization(applicationClass);
+    String buildId = BuildIds.computeBuildId(applicationClass);
     var instance = EmbeddedInstance.start(clusterFile, instanceId, "instanceId");
     try {
+      StoreClient store = StoreClient.fromNode(instance.node());
+      store.setBuild(store.createBuild(instance.config().service(), buildId));
       return new PulseGrpc(instance);
     } catch (RuntimeException e) {
       instance.host().close();
