@@ -72,8 +72,8 @@ My first rule let any witness refute a disk that claims to be newer, and counted
 directories started again on their previous hosts, where their proofs remained; and the only current disk lacked its record. Both are outside the minority that the exhaustive test enumerated. Now only a running replica refutes such a
 disk, [even one without its record](bugs/previous-hosts-supersede-current-disk.md), and the majority waits too. If the current replica is silent, the two on their previous hosts still form a majority: they hold no evidence.
 
-The tester also showed the second ambiguous case from its other side. One old disk with its record, beside a lagging one, waits after a reboot, where the previous release served. That release loses writes in the twin, so the wait stays.
-The twin needs a clone that ran on a bare majority, which takes `trust-disk`. A mark of such a start on the disk would therefore tell the two apart. It was not built: it would let a majority be superseded because a file is absent, and no disk of the previous release has it.
+The tester also showed the second ambiguous case from its other side. One old disk with its record, beside a lagging one, waits after a reboot, where the previous release served. That release loses writes in the twin,
+which needs a clone that ran after `trust-disk`. A [mark of the other starts](bugs/old-disk-beside-lagging-one.md) now tells the two apart.
 
 ## Cost
 

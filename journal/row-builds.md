@@ -38,7 +38,7 @@ A model tester broke three parts of the first version:
 
 ## Cost
 
-- 16 more bytes per such row on disk, from cluster version 3. Rows share their stamp on the heap.
+- 4 more bytes per such row on disk, and 16 for [each service](bugs/other-service-resets-build.md) that has written it, from cluster version 3. Rows share their stamp on the heap.
 - One read per start of an instance or declaration of a sidecar, and one small row per build, which is never deleted.
 - The leader parses both values only for a writer that is not the same build or a later one.
 - An old instance gets 503 when it removes a member, even an ordinary map entry, from a row that the new build has written. After a rollback that lasts
@@ -46,7 +46,7 @@ A model tester broke three parts of the first version:
 
 ## What remains
 
-Binary content; writers of different services; update functions; Spring and gRPC applications, which have no build; old and new workers behind one sidecar;
+Binary content; writers of different services; a member that a [later update function](bugs/update-function-drops-member.md) adds for an earlier caller; old and new workers behind one sidecar;
 a change that only a setting or a flag selects; and a move of such a row to another key.
 [Limits of the row checks](row-check-limits.md) says which of these no check can see.
 

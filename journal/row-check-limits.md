@@ -17,13 +17,13 @@ These are arguments. Nothing was built for them, except where an entry is linked
 | A custom codec loses a field that `equals` ignores | The field is derived, such as a cached hash |
 | A handler treats an empty component as "clear", or computes its fallback | The request is no patch |
 
-## These have a fix that was not built
+## These had a fix on paper
 
-| Case | Fix | Obstacle |
-|---|---|---|
-| An update function drops an untyped member | Give the replicas a build | It has no order with the services' builds, and an update carries none of its caller |
-| A Spring or gRPC application does | Hash its classes, as for an instance that `pulse` starts | Its classes are not known at its start |
-| The same before the upgrade is finalized | None in the old format | The previous release has no place for a build |
-| A custom JSON codec moves an element while another takes its path | Test the codec for every changed element | [Three round trips](bugs/custom-codec-moved-element.md) for ordinary puts, which was a reported regression |
-| A patch's null test is behind an interface or in a generic method | Follow values through untyped parameters | The scan has no full model of the operand stack, and its false refusals stop an application's start |
-| A response's custom codec loses a field | Decode each response again | It doubles the codec's cost per miss. A plain call loses the same field |
+| Case | Outcome |
+|---|---|
+| An update function drops an untyped member | [Built](bugs/update-function-drops-member.md) |
+| A Spring or gRPC application does | [Built](bugs/untyped-write-without-build.md). A Spring application reaches the store only through gRPC's context |
+| A patch's null test is behind an interface or in a generic method | [Built](bugs/record-patch.md#generic-methods-and-interfaces) |
+| An untyped member is dropped before the upgrade is finalized | No fix exists. Until then any replica of the previous release may lead, and its log and snapshots have no field for a build. Its clients send none. Refusing every such write until finalization would stop each sidecar application during the upgrade |
+| A custom JSON codec moves an element while another takes its path | Not built again. It was the [earlier design](bugs/custom-codec-moved-element.md), whose three round trips for ordinary puts were a reported regression |
+| A response's custom codec loses a field | Not built. Decoding each response again doubles the codec's cost per miss, and the comparison needs an `equals` that the type may lack. A plain call loses the same field |

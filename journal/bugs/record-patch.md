@@ -15,4 +15,12 @@
 
 `Objects.requireNonNullElse(patch.phone(), stored)` is now refused too, unless the fallback is empty (`refusesFallbackOfTheJdkUnlessItIsEmpty`).
 
-Still open: a comparison behind an interface or in another generic method, and a handler that simply treats empty as "clear".
+## Generic methods and interfaces
+
+The first scan kept a stack of `Optional` values only, so it lost a component that was passed as `Object`. `OperandStack` now models every slot, and merges the paths at a label.
+
+A null test in a generic method is usually a logger's or a validator's, so the rule for typed code would refuse ordinary programs. Only two shapes count: a choice between the value and another
+argument that is no constant, and a call of a `Consumer` with the value. `Optional.ofNullable(component)` with `orElse` or `ifPresent`, and `Objects.isNull` and `nonNull`, count too.
+A virtual call is followed into each class that the handler creates or holds in its fields, up to 200 objects. The tests are `refusesComparisonInGenericMethod`, `refusesComparisonBehindAnInterface` and `acceptsGenericMethodThatMergesNoComponent`.
+
+Still open: a component that passes through a collection, a field or reflection (`refusesComparisonInAStream`), an implementation that the handler obtains only when it runs, a computed fallback, and a handler that simply treats empty as "clear".

@@ -16,7 +16,4 @@ A tester lost a write with two current records, after all replicas had stopped w
 No rule closes it for any two: a write needs three replicas, so the two whose records remain may never have received it. All bytes then equal those of the moment before the write
 (`RollbackTest.refusesARollbackOfEveryDiskBesideTwoLaggingRecords`, an expected failure). The documented 0.1 s also holds only if the processes end. The records are not synced, so a real power loss takes up to the kernel's writeback delay from them.
 
-## Records of added replicas
-
-If the three earlier replicas return to copies from before a growth, and both added disks are empty, the added replicas' current records count for nothing. No remaining disk knows those members, so the records look like leftovers of another store at a pending growth.
-Their start numbers would exclude an earlier store, though not a later one; that was not built (`GroupGrowthTest.recordsOfEmptyAddedMembersExposeCopiesFromBeforeTheGrowth`, an expected failure).
+The records of added replicas have [their own entry](added-records-ignored.md).

@@ -52,6 +52,8 @@ public final class PulseGrpc implements AutoCloseable {
     this.policy =
         new CodePolicy(Profile.GRPC, TrustedCalls.parse(Profile.GRPC, settings.trustedCalls()));
     instance.host().addCloseAction(RegionalDefaults.addListener(node::dropResults));
+    StoreClient store = StoreClient.fromNode(node);
+    store.setBuild(store.createBuild(instance.config().service(), BuildIds.computeClassPathId()));
   }
 
   /**
@@ -64,11 +66,8 @@ public final class PulseGrpc implements AutoCloseable {
   public static PulseGrpc start(Class<?> applicationClass, Path clusterFile, String instanceId)
       throws IOException {
     ApplicationCode.addOrganization(applicationClass);
-    String buildId = BuildIds.computeBuildId(applicationClass);
     var instance = EmbeddedInstance.start(clusterFile, instanceId, "instanceId");
     try {
-      StoreClient store = StoreClient.fromNode(instance.node());
-      store.setBuild(store.createBuild(instance.config().service(), buildId));
       return new PulseGrpc(instance);
     } catch (RuntimeException e) {
       instance.host().close();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks and processes of a second group that has the same names. */
@@ -94,8 +95,9 @@ class ForeignDiskTest extends GroupTestBase {
 
   /** Unless a peer is running, they look like the only current disks, and the operator decides. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoDisksOfALaterStoreDoNotVouchForEachOther(boolean restartsPeers) throws IOException {
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void twoDisksOfALaterStoreDoNotVouchForEachOther(boolean restartsPeers, boolean lacksRecords) throws IOException {
+    other.hasSyncRecords = lacksRecords; // Only a disk that has had a record needs one.
     addMembers(group);
     addMembers(other);
     group.startAll();
@@ -107,6 +109,7 @@ class ForeignDiskTest extends GroupTestBase {
     if (restartsPeers) {
       group.stopAll();
       group.assertRefusalToRun();
+      assertThat(listSupersededIds()).isEmpty();
       for (String id : foreignIds) {
         group.stopReplica(id);
         group.eraseDisk(id);

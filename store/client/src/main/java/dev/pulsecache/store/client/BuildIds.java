@@ -4,12 +4,12 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.CodeSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -46,23 +46,19 @@ public final class BuildIds {
     return Long.toHexString(hash.getAsLong());
   }
 
-  /**
-   * Returns the id of an application that starts its own JVM. The location of {@code
-   * applicationClass} counts too, because another loader than that of the class path may have it.
-   */
-  public static String computeBuildId(Class<?> applicationClass) throws IOException {
-    List<URL> classPath = new ArrayList<>();
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      if (!entry.isEmpty() && Files.exists(Path.of(entry))) {
-        classPath.add(Path.of(entry).toUri().toURL());
+  /** Returns the id of an application that starts its own JVM. */
+  public static String computeClassPathId() {
+    try {
+      List<URL> classPath = new ArrayList<>();
+      for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+        if (!entry.isEmpty() && Files.exists(Path.of(entry))) {
+          classPath.add(Path.of(entry).toUri().toURL());
+        }
       }
+      return computeBuildId(classPath, List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the classes in java.class.path", e);
     }
-    CodeSource source = applicationClass.getProtectionDomain().getCodeSource();
-    URL location = source == null ? null : source.getLocation();
-    if (location != null && location.getProtocol().equals("file")) {
-      classPath.add(location);
-    }
-    return computeBuildId(classPath, List.of());
   }
 
   private static void addDirectory(Path directory, SortedSet<Long> checksums) throws IOException {
@@ -75,11 +71,11 @@ public final class BuildIds {
     }
   }
 
-  /** Reads only the jar's directory, which has the checksums. */
+  /** Reads only the jar's directory, which has the checksums of classes and nested jars. */
   private static void addJar(Path file, SortedSet<Long> checksums) throws IOException {
     try (var jar = new ZipFile(file.toFile())) {
       jar.stream()
-          .filter(entry -> entry.getName().endsWith(CLASS_SUFFIX))
+          .filter(entry -> entry.getName().endsWith(CLASS_SUFFIX) || entry.getName().endsWith(".jar"))
           .forEach(entry -> checksums.add(entry.getCrc()));
     } catch (ZipException _) {
       // A class loader also ignores a file that is no jar.

@@ -40,7 +40,8 @@ final class ProcessInputs {
   private static final Pattern FILE_READ =
       Pattern.compile(
           "java/(io/(File\\w*|RandomAccessFile)|nio/file/Files|nio/channels/\\w*FileChannel"
-              + "|util/(zip/Zip|jar/Jar)File|net/URL|lang/Process\\w*)\\..+");
+              + "|util/(zip/Zip|jar/Jar)File|net/URL|lang/Process\\w*)\\..+"
+              + "|java/nio/file/Path\\.to(Real|Absolute)Path");
   private static final Pattern FILE_PARAMETER =
       Pattern.compile("Ljava/(io/File|nio/file/Path);.*\\)");
   private static final ClassFile PARSER =

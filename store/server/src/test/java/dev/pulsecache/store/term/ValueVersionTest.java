@@ -122,6 +122,17 @@ final class ValueVersionTest {
     assertThat(readInputs(PlanFileReader.class)).isNotEqualTo(readInputs(PlanFileReader.class));
   }
 
+  static final class LinkReader {
+    static Path resolveRelease() throws IOException {
+      return Path.of("current").toRealPath();
+    }
+  }
+
+  @Test
+  void targetOfALinkIsAnInput() throws IOException {
+    assertThat(readInputs(LinkReader.class)).isNotEqualTo(readInputs(LinkReader.class));
+  }
+
   /** The name of an array of such a class has no package either. */
   @Test
   void readsAnEnumOfTheUnnamedPackage() throws Exception {
