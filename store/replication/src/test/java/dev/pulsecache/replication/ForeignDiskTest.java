@@ -96,7 +96,8 @@ class ForeignDiskTest extends GroupTestBase {
   /** Unless a peer is running, they look like the only current disks, and the operator decides. */
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void twoDisksOfALaterStoreDoNotVouchForEachOther(boolean restartsPeers, boolean lacksRecords) throws IOException {
+  void twoDisksOfALaterStoreDoNotVouchForEachOther(boolean restartsPeers, boolean lacksRecords)
+      throws IOException {
     other.hasSyncRecords = lacksRecords; // Only a disk that has had a record needs one.
     addMembers(group);
     addMembers(other);

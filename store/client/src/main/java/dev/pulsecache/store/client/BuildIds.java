@@ -75,7 +75,8 @@ public final class BuildIds {
   private static void addJar(Path file, SortedSet<Long> checksums) throws IOException {
     try (var jar = new ZipFile(file.toFile())) {
       jar.stream()
-          .filter(entry -> entry.getName().endsWith(CLASS_SUFFIX) || entry.getName().endsWith(".jar"))
+          .filter(
+              entry -> entry.getName().endsWith(CLASS_SUFFIX) || entry.getName().endsWith(".jar"))
           .forEach(entry -> checksums.add(entry.getCrc()));
     } catch (ZipException _) {
       // A class loader also ignores a file that is no jar.
