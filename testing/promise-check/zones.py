@@ -187,7 +187,6 @@ class ZoneCluster(Cluster):
             with pause_processes([leader]):
                 time.sleep(0.05)
             time.sleep(0.01)
-        print(*self.search_logs("calls keep queueing") or ["No leader handed over because of its queue"], sep="\n")
 
     def crash_zone(self, zone):
         self.kill_processes(self.list_zone(zone))

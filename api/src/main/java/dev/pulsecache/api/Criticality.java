@@ -1,8 +1,9 @@
 package dev.pulsecache.api;
 
 /**
- * The order in which an overloaded cluster refuses requests, starting with {@link #LOW}. It applies
- * to the endpoint that a client calls, and never changes a result.
+ * The order in which an overloaded cluster refuses requests, starting with {@link #LOW}. A nested
+ * call inherits that of its request, unless its own endpoint's is higher. It never changes a
+ * result.
  */
 public enum Criticality {
   /** Requests that nobody waits for, such as analytics or prefetching. */

@@ -61,8 +61,8 @@ public final class Table<V> {
   /**
    * Returns a copy in which the first {@code partCount} parts of a key select its shard, instead of
    * all parts. Keys with equal partition parts are on one shard even if their tables differ, so one
-   * {@link Batch} can change them atomically. The store records the count at the first write, and
-   * then refuses another.
+   * {@link Batch} can change them atomically. The store records the count at the first read or
+   * write, and then refuses another.
    */
   public Table<V> withPartitionParts(int partCount) {
     if (partCount < 0) {
