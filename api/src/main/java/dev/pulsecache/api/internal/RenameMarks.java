@@ -6,7 +6,6 @@ import dev.pulsecache.api.internal.RowSchema.Node;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -91,9 +90,7 @@ final class RenameMarks {
       }
     }
     String missingName =
-        renamedNames.isEmpty()
-            ? null
-            : findMissingName(schema.getRootIndex(), JsonTrees.parseTree(json), renamedNames);
+        renamedNames.isEmpty() ? null : findMissingName(JsonTrees.parseTree(json), renamedNames);
     if (missingName != null) {
       throw new TypeConflictException(
           ("another version of the application has renamed the field '%s' in a row of %s; finish the"
@@ -103,27 +100,16 @@ final class RenameMarks {
   }
 
   /** An object without an unknown field has no value under another name. */
-  private @Nullable String findMissingName(int index, Object value, Set<String> names) {
-    Node node = schema.resolveNode(index, value);
-    String missingName = null;
-    if (node != null && value instanceof List<?> elements) {
-      int content = RowSchema.getElementIndex(node, elements);
-      for (int position = 0; missingName == null && position < elements.size(); position++) {
-        missingName = findMissingName(content, elements.get(position), names);
-      }
-    } else if (node != null && value instanceof Map<?, ?> fields) {
-      for (Map.Entry<?, ?> field : fields.entrySet()) {
-        Integer child = RowSchema.findChildIndex(node, field.getKey());
-        if (missingName == null && child != null) {
-          missingName = findMissingName(child, field.getValue(), names);
-        } else if (missingName == null
-            && node instanceof Node.Bean bean
-            && !JsonTrees.NULL.equals(field.getValue())) {
-          missingName =
-              names.stream().filter(name -> bean.isMissing(name, fields)).findAny().orElse(null);
-        }
-      }
-    }
-    return missingName;
+  private @Nullable String findMissingName(Object tree, Set<String> names) {
+    return schema.checkUnknownFields(
+        schema.getRootIndex(),
+        tree,
+        (_, bean, fields, field) ->
+            JsonTrees.NULL.equals(field.getValue())
+                ? null
+                : names.stream()
+                    .filter(name -> bean.isMissing(name, fields))
+                    .findAny()
+                    .orElse(null));
   }
 }

@@ -236,6 +236,38 @@ public final class RowSchema {
     };
   }
 
+  /** Returns a finding about a {@code field} that its bean does not declare, or null. */
+  interface UnknownFieldCheck {
+    @Nullable String checkField(
+        int beanIndex, Node.Bean bean, Map<?, ?> fields, Map.Entry<?, ?> field);
+  }
+
+  /** Returns the first finding of {@code check} at any depth of the tree {@code value}, or null. */
+  @Nullable String checkUnknownFields(int index, Object value, UnknownFieldCheck check) {
+    Node node = resolveNode(index, value);
+    String finding = null;
+    if (node != null && value instanceof List<?> elements) {
+      int content = getElementIndex(node, elements);
+      for (int position = 0; finding == null && position < elements.size(); position++) {
+        finding = checkUnknownFields(content, elements.get(position), check);
+      }
+    } else if (node != null && value instanceof Map<?, ?> fields) {
+      int resolvedIndex = resolveIndex(index, value);
+      for (Map.Entry<?, ?> field : fields.entrySet()) {
+        Integer child = findChildIndex(node, field.getKey());
+        if (child != null) {
+          finding = checkUnknownFields(child, field.getValue(), check);
+        } else if (node instanceof Node.Bean bean) {
+          finding = check.checkField(resolvedIndex, bean, fields, field);
+        }
+        if (finding != null) {
+          break;
+        }
+      }
+    }
+    return finding;
+  }
+
   /**
    * Returns the name of an unknown field at any depth. A null field holds nothing to lose. It
    * builds no tree, because the store's leader runs it for every write and it rarely finds one.

@@ -1,7 +1,6 @@
 package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.internal.RowSchema.Node;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,7 +63,7 @@ final class SkippedFields extends DeserializationProblemHandler {
 
   /** Throws {@link TypeConflictException} if {@code json} would decode to a wrong value. */
   void checkJson(byte[] json, String typeName, boolean isRequest) {
-    String problem = findProblem(schema.getRootIndex(), JsonTrees.parseTree(json), isRequest);
+    String problem = findProblem(JsonTrees.parseTree(json), isRequest);
     if (problem != null) {
       throw new TypeConflictException(
           ("a value of %s from another version of the application %s; finish the deployment, give"
@@ -73,32 +72,17 @@ final class SkippedFields extends DeserializationProblemHandler {
     }
   }
 
-  private @Nullable String findProblem(int index, Object value, boolean isRequest) {
-    Node node = schema.resolveNode(index, value);
-    String problem = null;
-    if (node != null && value instanceof List<?> elements) {
-      int content = RowSchema.getElementIndex(node, elements);
-      for (int position = 0; problem == null && position < elements.size(); position++) {
-        problem = findProblem(content, elements.get(position), isRequest);
-      }
-    } else if (node != null && value instanceof Map<?, ?> fields) {
-      Map<String, JavaType> writtenFields =
-          writtenFieldsByIndex.get(schema.resolveIndex(index, value));
-      for (Map.Entry<?, ?> field : fields.entrySet()) {
-        Integer child = RowSchema.findChildIndex(node, field.getKey());
-        if (child != null) {
-          problem = findProblem(child, field.getValue(), isRequest);
-        } else if (writtenFields != null && node instanceof Node.Bean bean) {
-          problem =
-              describeSkip(
+  private @Nullable String findProblem(Object tree, boolean isRequest) {
+    return schema.checkUnknownFields(
+        schema.getRootIndex(),
+        tree,
+        (beanIndex, bean, fields, field) -> {
+          Map<String, JavaType> writtenFields = writtenFieldsByIndex.get(beanIndex);
+          return writtenFields == null
+              ? null
+              : describeSkip(
                   field, findMissingName(bean, writtenFields, fields, field.getValue()), isRequest);
-        }
-        if (problem != null) {
-          break;
-        }
-      }
-    }
-    return problem;
+        });
   }
 
   private static @Nullable String describeSkip(

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.internal.RowStampTest.ParsedPrice;
 import dev.pulsecache.api.internal.RowStampTest.WrappedCodec;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -25,12 +26,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DatabindContext;
-import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonTypeIdResolver;
 import tools.jackson.databind.jsontype.impl.TypeIdResolverBase;
 
@@ -59,16 +56,6 @@ class UnstampedRowTest {
     @JsonValue
     Map<String, Integer> formatFields() {
       return Map.of("cents", cents);
-    }
-  }
-
-  @JsonDeserialize(using = PriceDeserializer.class)
-  record ParsedPrice(int cents) {}
-
-  static final class PriceDeserializer extends ValueDeserializer<ParsedPrice> {
-    @Override
-    public ParsedPrice deserialize(JsonParser parser, DeserializationContext context) {
-      return new ParsedPrice(context.readTree(parser).path("cents").asInt());
     }
   }
 
