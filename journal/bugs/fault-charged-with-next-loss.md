@@ -5,4 +5,4 @@
 - **Cause:** `FaultCost` counted the 20 s after each start, whatever began meanwhile. `FaultWindow` had a smaller form of the mistake: it missed a next fault that started in the first whole second after the undoing.
 - **Fix:** Both periods end at the next fault. The objectives of a workload have their own windows, so no limit became easier.
 - **Test:** `FaultCostTest.chargesALostCheckoutOnlyToTheLatestFault`, `FaultWindowTest`.
-- **Cost:** A loss that a fault causes after the next one has started is charged to the later one. Faults that start in the same second share one period, and the failed requests of faults that overlap count for each, because nothing tells them apart.
+- **Cost:** A loss that a fault causes after the next one has started is charged to the later one. Faults that start in the same second share one period, and the failed requests of faults that overlap count for each, which the report marks "with other faults".
