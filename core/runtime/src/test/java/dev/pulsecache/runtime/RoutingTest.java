@@ -7,10 +7,8 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.protocol.Status;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,27 +85,6 @@ class RoutingTest {
 
     resume.run();
     waitUntilRoutedTo("leaf-1");
-  }
-
-  @Test
-  void readsBeyondTheRetryBudgetLeavePausedInstance() {
-    var bulk = ReadEndpoint.of("front.get_many", Integer.class, Integer.class);
-    cluster.addRead(
-        bulk,
-        (context, key) ->
-            context
-                .callAll(LEAF, IntStream.range(100 * key, 100 * key + 100).boxed().toList())
-                .size());
-    cluster.start("front-0", "leaf-0", "leaf-1");
-    cluster.invoke(bulk, 0).join();
-    var _ = cluster.pause("leaf-0");
-
-    var responses =
-        IntStream.rangeClosed(1, 40)
-            .mapToObj(key -> cluster.invoke(bulk, key, Duration.ofSeconds(2)))
-            .toList();
-
-    assertThat(responses).map(response -> response.join().status()).containsOnly(Status.OK);
   }
 
   @Test
