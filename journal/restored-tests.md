@@ -15,6 +15,9 @@ equally strict replacement. A model that wrote none of them ran their former sce
 | `ShortLeaseTest`'s bound of 3.7 s | Not run with the former 1.7 s. | Kept. It follows the promised wait, which rose from 2 to 4 s. |
 | The mutants for one pause and for an idle period | Their clauses are in `FailureDomain`. | Both are back, with a third for counting one pause once. A new case of `FailureDomainTest` detects each. |
 
+Later, both expected failures were [fixed](bugs/overload-mistaken-for-warm-up.md). The two tests of the limit require equality again, now with a run in which the compilers stay idle.
+`OverloadTest`'s former load stays out: a leaf with a constant delay and no capacity limit gains nothing from a refusal, and `refusesNothingWhileNewJvmsAreSlowAtAnyLoad` requires that none is made.
+
 ## Fault tests and promises since 2d9a8184
 
 The verdicts come from reading the diffs.

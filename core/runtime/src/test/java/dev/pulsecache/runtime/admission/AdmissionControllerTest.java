@@ -423,16 +423,18 @@ class AdmissionControllerTest {
 
   @Test
   void keepsItsLimitIfCompilationResumesDuringOverload() {
+    double expectedLimit = new AdmissionControllerTest().measureLimitInOverload(false);
+
+    assertThat(measureLimitInOverload(true)).isEqualTo(expectedLimit);
+  }
+
+  private double measureLimitInOverload(boolean doesCompilationResume) {
     var server = new QueueingServer(MILLISECOND_NS, 1);
     downstream = _ -> server.addRequest();
     offerLoad(4000);
-    double limit = admission.getQueue(first, Criticality.NORMAL).limit.getValue();
-
-    admission.setCompilerCheck(() -> true);
+    admission.setCompilerCheck(() -> doesCompilationResume);
     offerLoad(1000);
-
-    assertThat(admission.getQueue(first, Criticality.NORMAL).limit.getValue())
-        .isLessThan(2 * limit);
+    return admission.getQueue(first, Criticality.NORMAL).limit.getValue();
   }
 
   @Test

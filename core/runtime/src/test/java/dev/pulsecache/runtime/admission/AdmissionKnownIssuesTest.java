@@ -60,11 +60,15 @@ class AdmissionKnownIssuesTest {
 
   @Test
   void keepsItsLimitIfCompilationResumesDuringASmallOverload() {
-    double limit = 0;
+    double expectedLimit = new AdmissionKnownIssuesTest().measureLimitInSmallOverload(false);
+
+    assertThat(measureLimitInSmallOverload(true)).isEqualTo(expectedLimit);
+  }
+
+  private double measureLimitInSmallOverload(boolean doesCompilationResume) {
     for (int timeMs = 0; timeMs < 9000; timeMs++) {
       if (timeMs == 8000) {
-        limit = admission.getLimit();
-        admission.setCompilerCheck(() -> true);
+        admission.setCompilerCheck(() -> doesCompilationResume);
       }
       advanceOneMillisecond();
       // The callee completes one request per millisecond, and gets 1.25.
@@ -72,8 +76,7 @@ class AdmissionKnownIssuesTest {
         offerRequest("front.get", completions.size() + 1, completions.size() > 10);
       }
     }
-
-    assertThat(admission.getLimit()).isLessThan(2 * limit);
+    return admission.getLimit();
   }
 
   @Test
