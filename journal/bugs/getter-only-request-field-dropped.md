@@ -13,6 +13,10 @@ field's name. Computed getters and `@Derived` or `READ_ONLY` fields are ignored 
 use the getter as a setter would change how rows of such types decode, and does nothing for a scalar.
 
 **Cost.** A request with such a field is encoded once more. A final field that a constructor computes from others now needs
-`@Derived` if clients send outdated values for it. A field whose name is unrelated to its getter's is not recognized.
+`@Derived` if clients send outdated values for it. A field whose name is unrelated to its getter's is matched by its type, so it is missed
+if a settable property without a field of its own has that type too.
+
+**A second model tester** found that my first version refused every request of a class with a delegating creator, and an empty list
+under `@JsonInclude(NON_EMPTY)`, and that it missed `getItems()` over `itemList`. All three are cases of the test.
 
 **Test.** `RequestClassTest.refusesValueThatWouldDecodeAsAnother`.

@@ -3,6 +3,7 @@ package dev.pulsecache.api.internal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
@@ -20,19 +21,40 @@ final class UnsettableFields {
 
   /** Omits those that an annotation declares as read-only or derived. */
   static Set<String> listNames(BeanDescription description, BeanDeserializerBase deserializer) {
-    List<ComparedField> fields = ComparedField.listFields(description.getBeanClass());
-    return JacksonInternals.describeEncoding(description.getType()).findProperties().stream()
-        .filter(property -> deserializer.findProperty(property.getFullName()) == null)
-        .filter(property -> !description.getIgnoredPropertyNames().contains(property.getName()))
-        .filter(property -> fields.stream().anyMatch(field -> isEncodedBy(field, property)))
+    if (deserializer.getValueInstantiator().canCreateUsingDelegate()) {
+      return Set.of();
+    }
+    List<BeanPropertyDefinition> properties =
+        JacksonInternals.describeEncoding(description.getType()).findProperties();
+    Predicate<BeanPropertyDefinition> isSettable =
+        property -> deserializer.findProperty(property.getFullName()) != null;
+    return ComparedField.listFields(description.getBeanClass()).stream()
+        .map(field -> listGetters(field, properties))
+        .filter(getters -> getters.stream().noneMatch(isSettable))
+        .flatMap(List::stream)
         .map(BeanPropertyDefinition::getName)
+        .filter(name -> !description.getIgnoredPropertyNames().contains(name))
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the property with the name of {@code field}, or else all that have its type. */
+  private static List<BeanPropertyDefinition> listGetters(
+      ComparedField field, List<BeanPropertyDefinition> properties) {
+    List<BeanPropertyDefinition> named =
+        properties.stream().filter(property -> isEncodedBy(field, property)).toList();
+    return !named.isEmpty()
+        ? named
+        : properties.stream()
+            .filter(property -> !property.hasField())
+            .filter(
+                property -> property.getRawPrimaryType().isAssignableFrom(field.field().getType()))
+            .toList();
   }
 
   /** Throws unless {@code decoded} encodes each of {@code sentValues} under its name. */
   static void checkValues(Map<String, JsonNode> sentValues, Object decoded, JsonParser parser) {
     JsonNode encoded =
-        CanonicalJson.MAPPER.readTree(CanonicalJson.MAPPER.writeValueAsBytes(decoded));
+        CanonicalJson.MAPPER.readTree(ArgumentJson.MAPPER.writeValueAsBytes(decoded));
     sentValues.forEach(
         (name, sent) -> {
           JsonNode actual = encoded.get(name);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.pulsecache.api.Codec;
@@ -13,6 +15,7 @@ import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +139,48 @@ class RequestClassTest {
     }
   }
 
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  static class PrefixedCart {
+    private final List<String> itemList = new ArrayList<>();
+    private int storedQuantity;
+
+    public List<String> getItems() {
+      return itemList;
+    }
+
+    public int getQuantity() {
+      return storedQuantity;
+    }
+
+    public void setQuantity(int quantity) {
+      storedQuantity = quantity;
+    }
+
+    public int getTotal() {
+      return 2 * storedQuantity;
+    }
+  }
+
+  static class DelegatingCart {
+    private final String owner;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    DelegatingCart(Map<String, String> fields) {
+      owner = fields.get("owner").strip();
+    }
+
+    public String getOwner() {
+      return owner;
+    }
+  }
+
+  @Test
+  void passesEveryFieldToADelegatingCreator() {
+    assertThat(decodeBody(DelegatingCart.class, "{'owner':' alice'}"))
+        .extracting("owner")
+        .isEqualTo("alice");
+  }
+
   static class UnwrappedCart {
     @JsonUnwrapped(prefix = "cart_")
     public GeneratedCart cart;
@@ -150,6 +195,11 @@ class RequestClassTest {
             "{'items':['milk']}"),
         Arguments.of(GeneratedCart.class, "gift", "{'gift':false}", "{'gift':true}"),
         Arguments.of(GeneratedCart.class, "weight", "{'weight':2}", "{'weight':null}"),
+        Arguments.of(
+            PrefixedCart.class,
+            "items",
+            "{'quantity':1,'items':[],'total':7}",
+            "{'quantity':1,'items':['milk']}"),
         Arguments.of(UnwrappedCart.class, "items", "{'cart_items':[]}", "{'cart_items':['milk']}"),
         Arguments.of(Price.class, "price", "{'price':'2','discount':''}", "{'price':''}"),
         Arguments.of(Zone.class, "zone", "{'zone':'Europe/Berlin'}", "{'zone':'Europe/Berlinn'}"),
