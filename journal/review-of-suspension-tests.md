@@ -34,6 +34,6 @@ Every line is detected. Most rewrites only follow a new signature. These had los
 | The default lease had fewer seeds. | It has 1,500 and 400, like the others. |
 | It never gets a drift of 5%. | A cluster file with that combination is refused, because it needs a link timeout of 700 ms. |
 | Narrow outages and lapses never occur in one seed. | Still so in the tests, because combining them would change the regression seeds. A throw-away build with both in every seed passed 5,000 seeds of each scenario with the default lease. |
-| Regression seeds may no longer reach their bugs. | True of any seed. Today's three fixes each have a scripted test and a mutant. |
+| Regression seeds may no longer reach their bugs. | True of any seed. Today's four fixes each have a scripted test and a mutant. |
 | `ElectionPolicyTest` keeps a leader with a delay of two ticks for 30 ticks, not 100. | A rule replaces that leader after 40 ticks, which the next case pins. Not restored. |
 | `keepsLeadershipWhileTheCacheIsInUse`, `severalSlowInstancesAreNotEjected` | Their rules changed. `leaderWithALargeCacheStays` and `moreThanAThirdOfTheInstancesAreNotEjected` check today's bounds. |

@@ -62,6 +62,7 @@ class SimulationTest {
     "OUTAGES, 9339",
     "OUTAGES, 28938",
     "OUTAGES, 51679",
+    "OUTAGES, 56090",
     "OUTAGES, 417856",
     "LONG_LEASE_OUTAGES, 448",
     "LONG_LEASE_OUTAGES, 8694",
@@ -70,6 +71,7 @@ class SimulationTest {
     "DEFAULT_LEASE_OUTAGES, 1149",
     "DEFAULT_LEASE_OUTAGES, 12381",
     "DEFAULT_LEASE_OUTAGES, 13827",
+    "DEFAULT_LEASE_OUTAGES, 25114",
     "DEFAULT_LEASE_OUTAGES, 114005"
   })
   void regressionSeedKeepsEveryInvariant(Scenario scenario, long seed) {

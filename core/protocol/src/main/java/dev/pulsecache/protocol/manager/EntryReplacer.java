@@ -22,11 +22,11 @@ final class EntryReplacer {
       return true;
     }
     if (isEquivalent(old, response)) {
-      // A lapsed entry is suspended first, so that audits learn that its value may have differed.
-      if (hasLapsed(old)
-          || manager.isClearing()
-          || (response.isActive() && !coversDependents(response))) {
+      if (manager.isClearing() || (response.isActive() && !coversDependents(response))) {
         return false;
+      }
+      if (hasLapsed(old)) {
+        suspendEntry(old.slot);
       }
       moveDependents(old.slot, response);
     }
@@ -46,6 +46,15 @@ final class EntryReplacer {
         ? entry.isActive() && !entry.isValidUnderLease(manager.clock)
         : !holder.entries.isSuspended(entry.slot)
             && manager.clock.getMonotonicNs() >= entry.deadlinesNs.get(entry.height);
+  }
+
+  /**
+   * Tells the audits at every level that the value of a lapsed entry may have differed. Its link
+   * would do so only after a lapse of up to 3 s (R9), which this entry would prolong until then.
+   */
+  private void suspendEntry(int entry) {
+    holder.suspensions.setFlag(holder.getLink(entry), entry, StampedTable.SUSPENDED_BY_LINK, true);
+    holder.visitLiveDependents(entry, holder.suspensions::suspendDependent);
   }
 
   private boolean isEquivalent(CachedResponse old, CachedResponse response) {

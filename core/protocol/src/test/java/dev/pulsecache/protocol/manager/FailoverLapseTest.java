@@ -54,6 +54,25 @@ class FailoverLapseTest {
   }
 
   @Test
+  void lapseEndsAsSoonAsTheNextLeaderHasAnsweredAScan() {
+    List<Resend> resends = new ArrayList<>();
+    chain.service.setResender(resends::add);
+    leader.link.onClosed();
+    chain.advanceMs(1500);
+    assertThat(chain.gateway.findResult(UNRELATED)).isNull();
+
+    ScriptedLink successor = connectToLeader(SHARD, 2);
+    // "stock" has the later slot, and stands for a scan.
+    successor.link.receive(new Frame.Reclaimed(new long[] {7, Frame.Reclaimed.RESEND}));
+    chain.runUntilIdle();
+    resends.getLast().listener().accept(successor.installEntry("stock", 8, 0, "57"));
+    chain.advanceMs(40);
+
+    assertThat(chain.gateway.findResult(UNRELATED)).isNotNull();
+    assertThat(chain.gateway.findResult(VIEW)).isNotNull();
+  }
+
+  @Test
   void unrelatedReadsHitOnceALongOutageHasBeenSuspended() {
     chain.advanceMs(2000);
     assertThat(chain.gateway.awaitRenewal(UNRELATED, renewals::add)).isTrue();
