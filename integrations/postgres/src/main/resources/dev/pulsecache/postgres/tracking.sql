@@ -284,6 +284,8 @@ BEGIN
       invalid_column, target;
   END IF;
   PERFORM set_config('pulse.is_installing', 'on', true);
+  -- Cached results can depend on the key of an existing trigger, so that must not change.
+  PERFORM pulse.restore_tracked_tables();
   INSERT INTO pulse.tracked_tables (relation, column_names) VALUES (target, '{}') ON CONFLICT DO NOTHING;
   key := (pulse.get_tracked_table(target)).table_key;
   PERFORM pulse.refresh_columns(target, added_columns || pulse.list_indexed_columns(target));

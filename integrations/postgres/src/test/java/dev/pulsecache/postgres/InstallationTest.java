@@ -320,6 +320,21 @@ final class InstallationTest extends TrackerTestBase {
     assertFresh(createPriceQuery(1), "5", "TRUNCATE prices", "none");
   }
 
+  @Test
+  void trackingAfterLossOfRowKeepsInvalidatingEarlierResults() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    String keySql = "SELECT table_key FROM pulse.tracked_tables";
+    String key = executeSql(connection, keySql);
+
+    executeSql(
+        connection,
+        "BEGIN; DELETE FROM pulse.tracked_tables; SELECT pulse.track_table('prices'); COMMIT");
+
+    assertThat(executeSql(connection, keySql)).isEqualTo(key);
+    commitSql("UPDATE prices SET cents = 5 WHERE id = 1");
+    assertThat(readPrice(1)).isEqualTo("5");
+  }
+
   /** "pg_restore --clean" of a dump without the schema gives the table another oid. */
   @Test
   void repairsTableThatWasCreatedAgainWithItsTriggers() throws SQLException {

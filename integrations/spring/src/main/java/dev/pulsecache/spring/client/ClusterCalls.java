@@ -170,14 +170,20 @@ public final class ClusterCalls {
     return first.getOrEmpty(HttpHeaders.COOKIE).equals(second.getOrEmpty(HttpHeaders.COOKIE));
   }
 
-  private void dropReadsWithoutCookies(String service) {
+  /** Synchronized, so that a second call with a cookie waits for the first one's revocations. */
+  private synchronized void dropReadsWithoutCookies(String service) {
     if (servicesReadWithoutCookies.remove(service)) {
       String endpoint = HttpService.of(service).readEndpoint().getName();
-      node.serviceNode
-          .clearCache(key -> key.getEndpoint().equals(endpoint))
-          .thenCompose(_ -> node.serviceNode.awaitRevocations())
-          .orTimeout(node.getTimeoutNs(), TimeUnit.NANOSECONDS)
-          .join();
+      try {
+        node.serviceNode
+            .clearCache(key -> key.getEndpoint().equals(endpoint))
+            .thenCompose(_ -> node.serviceNode.awaitRevocations())
+            .orTimeout(node.getTimeoutNs(), TimeUnit.NANOSECONDS)
+            .join();
+      } catch (RuntimeException e) {
+        servicesReadWithoutCookies.add(service);
+        throw e;
+      }
     }
   }
 
