@@ -24,4 +24,5 @@ made so that a price lookup is cached, also hid the charge.
 | Treat exact declarations as free of effects, and wildcards as not | `HttpClient.send` can be declared exactly. |
 
 The benchmark's workloads declare the same members in both lists, so their hooks and outcomes are unchanged. In an application with write handlers, a read pays for a look-up of its thread's run at
-each use of a member that is trusted but not effect-free, and at each assignment to a field.
+each use of a member that is trusted but not effect-free, and at each assignment to a field. That was within the noise: the handler of `CheckedRunBenchmark` does both for each of 500 lines, and took 56, 48 and 54 µs of CPU time without a write
+policy, and 52, 55 and 54 µs with one. With 20 lines, it took 2.8, 2.1 and 2.5 µs against 3.0, 2.5 and 2.4 µs. These are alternating runs of a plain loop on a busy machine, each the best of eight rounds.

@@ -40,6 +40,7 @@
 
 A model tester prepared DDL before `install`, and restarted the server. Caching began, and `COMMIT PREPARED` left stale hits, because a restart replaces the recorded virtual ids.
 
-- **Fix:** No statement is analyzed while the database has a prepared transaction from before the restart. Its id or time cannot show whether it began before the installation.
+- **Fix:** The record of earlier transactions is durable, and each renewal of the lease removes those that have ended. While it has an entry, a prepared transaction from before a restart could be that one, so no statement is analyzed.
+- **Tried:** Analyzing nothing beside any such prepared transaction. `BlockResolverTest.blockOfPreparedTransactionOutlastsRestart` then failed, since it requires hits for the other rows.
 - **Test:** `SchemaMigrationTest.cachesNothingWhileDdlFromBeforeInstallationStaysPreparedAcrossCrash`
-- **Cost:** After a restart, any such transaction prevents caching until it is resolved. The miss says so.
+- **Cost:** A renewal writes while the record has entries.

@@ -47,6 +47,12 @@ public final class Cordon {
   @GuardedBy("this")
   private boolean isTerminating;
 
+  /**
+   * The stage that the public methods have requested, whether or not the instance is terminating.
+   */
+  @GuardedBy("this")
+  private Stage requestedStage = Stage.SERVING;
+
   // Confined to the event loop. Each is null until its step begins.
   private @Nullable Long migrationStartNs;
   private @Nullable CompletableFuture<?> release;
@@ -79,6 +85,9 @@ public final class Cordon {
 
   /** Advances to {@link Stage#UNREADY}, unless the instance is further. */
   public synchronized void markUnready() {
+    if (requestedStage == Stage.SERVING) {
+      requestedStage = Stage.UNREADY;
+    }
     if (stage == Stage.SERVING) {
       stage = Stage.UNREADY;
     }
@@ -86,6 +95,11 @@ public final class Cordon {
 
   /** Starts to advance to {@link Stage#EMPTY}. Blocks, so it must not be called on the loop. */
   public synchronized void evictCallers() {
+    requestedStage = Stage.EMPTY;
+    startMigration();
+  }
+
+  private void startMigration() {
     if (stage == Stage.SERVING || stage == Stage.UNREADY) {
       runOnLoop(
           () -> {
@@ -96,9 +110,19 @@ public final class Cordon {
     }
   }
 
-  /** Returns to {@link Stage#SERVING}. Blocks, so it must not be called on the loop. */
+  /**
+   * Returns to {@link Stage#SERVING} unless terminating. Blocks, so it must not be called on the
+   * loop.
+   */
   public synchronized void resumeServing() throws IOException {
-    if (stage == Stage.SERVING) {
+    requestedStage = Stage.SERVING;
+    if (!isTerminating) {
+      returnToStage(Stage.SERVING);
+    }
+  }
+
+  private void returnToStage(Stage target) throws IOException {
+    if (stage == target) {
       return;
     }
     Address address = linkAddress;
@@ -111,7 +135,7 @@ public final class Cordon {
           returnListener.run();
           migrationStartNs = null;
           release = null;
-          stage = Stage.SERVING;
+          stage = target;
         });
   }
 
@@ -122,13 +146,13 @@ public final class Cordon {
     }
     isTerminating = !isTerminating;
     if (isTerminating) {
-      evictCallers();
-      return;
-    }
-    try {
-      resumeServing();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      startMigration();
+    } else if (requestedStage != Stage.EMPTY) {
+      try {
+        returnToStage(requestedStage);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

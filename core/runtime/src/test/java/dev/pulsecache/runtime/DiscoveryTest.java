@@ -129,6 +129,21 @@ class DiscoveryTest {
     waitUntil(() -> node.getCordon().getStage() == Cordon.Stage.SERVING);
   }
 
+  @Test
+  void terminationAndZoneDrainDoNotUndoEachOther() throws IOException {
+    Cordon cordon = cluster.getNode("front-0").getCordon();
+    cordon.applyTermination(() -> true);
+    cordon.resumeServing();
+    assertThat(cordon.getStage()).isIn(Cordon.Stage.MIGRATING, Cordon.Stage.EMPTY);
+
+    cordon.evictCallers();
+    cordon.applyTermination(() -> false);
+    assertThat(cordon.getStage()).isIn(Cordon.Stage.MIGRATING, Cordon.Stage.EMPTY);
+
+    cordon.resumeServing();
+    assertThat(cordon.getStage()).isEqualTo(Cordon.Stage.SERVING);
+  }
+
   private Member createMember(String id, String zone, State state) {
     return new Member(id, cluster.getHost(id), zone, state);
   }

@@ -181,8 +181,9 @@ DO $$
 DECLARE
   command text;
 BEGIN
-  INSERT INTO pulse.unrecorded_installations SELECT xid(pg_current_xact_id())
-    WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'pulse_ddl_end' AND evtenabled = 'A');
+  INSERT INTO pulse.unrecorded_installations SELECT pg_current_xact_id()
+    WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'pulse_ddl_end' AND evtenabled = 'A')
+    ON CONFLICT DO NOTHING;
   DROP EVENT TRIGGER IF EXISTS pulse_ddl_start;
   DROP EVENT TRIGGER IF EXISTS pulse_ddl_end;
   DROP EVENT TRIGGER IF EXISTS pulse_ddl_drop;

@@ -3,28 +3,38 @@
 
 -- The transactions that were open when the event triggers were created. Even their later DDL can
 -- skip them, because a session notices new event triggers only when it next takes a lock.
-CREATE UNLOGGED TABLE IF NOT EXISTS pulse.earlier_transactions (start_id bigint, virtual_id text);
+CREATE TABLE IF NOT EXISTS pulse.earlier_transactions (start_id bigint, virtual_id text, PRIMARY KEY (start_id, virtual_id));
 
 -- The transactions that created the event triggers, until the earlier ones have been recorded.
-CREATE UNLOGGED TABLE IF NOT EXISTS pulse.unrecorded_installations (transaction_id xid);
+CREATE TABLE IF NOT EXISTS pulse.unrecorded_installations (transaction_id xid8 PRIMARY KEY);
 
--- Runs after an installation, and with each renewal of the lease in case the installer could not.
+-- A restart replaces the virtual id of a prepared transaction, so it could be any earlier one.
+CREATE OR REPLACE FUNCTION pulse.has_recovered_transaction() RETURNS boolean LANGUAGE sql
+RETURN EXISTS (SELECT FROM pg_locks JOIN pg_prepared_xacts AS prepared ON prepared.transaction = transactionid
+  WHERE starts_with(virtualtransaction, '-1/') AND prepared.database = current_database());
+
+-- Also forgets those that have ended. Runs after an installation, and with each renewal of the lease.
 -- The installer's lock outlasts both its commit and its notice to other sessions.
 CREATE OR REPLACE FUNCTION pulse.record_earlier_transactions() RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
+  IF EXISTS (SELECT FROM pulse.earlier_transactions) THEN
+    DELETE FROM pulse.earlier_transactions WHERE NOT pulse.has_recovered_transaction()
+      AND (start_id <> pulse.get_start_id() OR virtual_id NOT IN (SELECT virtualtransaction FROM pg_locks));
+  END IF;
   IF NOT EXISTS (SELECT FROM pulse.unrecorded_installations) THEN
     RETURN;
   END IF;
   DELETE FROM pulse.unrecorded_installations
-    WHERE NOT EXISTS (SELECT FROM pg_locks WHERE transactionid = transaction_id);
+    WHERE NOT EXISTS (SELECT FROM pg_locks WHERE transactionid = xid(transaction_id));
   IF FOUND THEN
     PERFORM pg_stat_clear_snapshot();
     -- Only the workers of autovacuum have no role.
     INSERT INTO pulse.earlier_transactions SELECT pulse.get_start_id(), virtualtransaction FROM pg_locks
       WHERE locktype = 'virtualxid' AND pid IN (SELECT pid FROM pg_stat_activity
           WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid())
-        OR transactionid IN (SELECT transaction FROM pg_prepared_xacts WHERE database = current_database());
+        OR transactionid IN (SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
+      ON CONFLICT DO NOTHING;
   END IF;
 END $$;
 
@@ -44,10 +54,8 @@ BEGIN
       SELECT pid, 'began before the schema pulse was installed'
         FROM locks JOIN pulse.earlier_transactions ON virtual_id = virtualtransaction
         WHERE locktype IN ('virtualxid', 'transactionid') AND start_id = pulse.get_start_id()
-      -- A restart replaces the virtual id of a prepared transaction, and a crash erases the record.
-      UNION ALL SELECT pid, 'was prepared before the server restarted' FROM locks
-        WHERE starts_with(virtualtransaction, '-1/')
-          AND transactionid IN (SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
+      UNION ALL SELECT NULL, 'was prepared before the server restarted, and may be older than the schema pulse'
+        FROM pulse.earlier_transactions WHERE pulse.has_recovered_transaction()
       UNION ALL SELECT pid, format('could hide %I with a relation of that name', relname)
         FROM locks, pulse.list_cacheable_relations() JOIN pg_class ON oid = id
         WHERE (locktype, objsubid, classid) = ('advisory', 2, hashname(relname)::oid) AND objid <> relnamespace

@@ -26,6 +26,8 @@ import feign.Capability;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletRequestListener;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import javax.sql.DataSource;
@@ -325,11 +327,22 @@ public final class PulseAutoConfiguration {
    */
   private static DataSource trackMigrations(DataSource dataSource, ApplicationContext context) {
     String trackedName = context.getBean(PulseProperties.class).dataSource();
-    if (trackedName == null || context.getBean(trackedName).equals(dataSource)) {
+    if (trackedName == null
+        || context.getBean(trackedName).equals(dataSource)
+        || !mayBePostgres(dataSource)) {
       return dataSource;
     }
     EmbeddedNode node = context.getBean(EmbeddedNode.class);
     return DataSourcePostProcessor.wrapDataSource(dataSource, node, node.findTracker());
+  }
+
+  /** Returns true if the database is down, because a migration tool may wait for it. */
+  private static boolean mayBePostgres(DataSource dataSource) {
+    try (Connection connection = dataSource.getConnection()) {
+      return connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
+    } catch (SQLException _) {
+      return true;
+    }
   }
 
   @Configuration(proxyBeanMethods = false)

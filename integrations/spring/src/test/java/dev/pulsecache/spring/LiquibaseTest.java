@@ -3,9 +3,15 @@ package dev.pulsecache.spring;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import javax.sql.DataSource;
 import liquibase.integration.spring.SpringLiquibase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 
@@ -20,6 +26,28 @@ class LiquibaseTest {
       updatedRowCount =
           new JdbcTemplate(getDataSource()).update("UPDATE country SET name = name WHERE id = 1");
     }
+  }
+
+  @Test
+  void leavesDataSourceOfAnotherProductUnchanged() {
+    var metadata = createStub(DatabaseMetaData.class, "H2");
+    DataSource dataSource = createStub(DataSource.class, createStub(Connection.class, metadata));
+    var liquibase = new SpringLiquibase();
+    liquibase.setDataSource(dataSource);
+
+    back.getBean("pulseLiquibasePostProcessor", BeanPostProcessor.class)
+        .postProcessBeforeInitialization(liquibase, "liquibase");
+
+    assertThat(liquibase.getDataSource()).isSameAs(dataSource);
+  }
+
+  /** Returns an object whose methods return {@code result}, or nothing. */
+  private static <T> T createStub(Class<T> type, Object result) {
+    InvocationHandler handler =
+        (_, method, _) -> method.getName().equals("toString") ? "stub" : result;
+    return type.cast(
+        Proxy.newProxyInstance(
+            LiquibaseTest.class.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   @Test
