@@ -14,7 +14,7 @@
 
 - **Symptom:** Jetty's client keeps cookies by default too, and they were lost. A model tester then showed that the jar added its cookies to a request that had its own `Cookie` header. Apache adds none,
   so a user with an expired session got the account of the last user who had logged in.
-- **Fix:** Jetty's client gets a jar unless its store is the empty one. Each jar has its client's rule for such a request: the JDK prepends its cookies, Jetty adds a header, and Apache omits them.
+- **Fix:** Jetty's client gets a jar unless its store is the empty one. Each jar has its client's rule for such a request: the JDK prepends its cookies, Jetty appends them, and Apache omits them.
 - **Tried:** One jar for each builder. That passed with `RestClient`, but lost Jetty's cookies with `WebClient`, whose builders share one client. The jar now belongs to the client.
 - **Sibling:** By the tester's reading, a second login could return while the first one was still dropping the results without a cookie. It now waits. That race was not reproduced, and has no test.
 - **Tests:** `CookieJarTest` has the three rules, and `TransparencyTest.sendsCookiesThatTheClientKeeps` compares the JDK's with a service without the cache. That test passed once with Jetty on the class path.

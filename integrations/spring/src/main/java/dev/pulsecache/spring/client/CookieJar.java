@@ -32,7 +32,7 @@ public final class CookieJar {
   /** What a client does with its cookies if the request has a {@code Cookie} header of its own. */
   enum MergeRule {
     PREPEND,
-    ADD_HEADER,
+    APPEND,
     OMIT
   }
 
@@ -58,7 +58,7 @@ public final class CookieJar {
     return new CookieJar(
         handlersByClient.computeIfAbsent(
             client, _ -> new CookieManager(null, CookieJar::acceptCookie)),
-        hasJettyStore(client) ? MergeRule.ADD_HEADER : MergeRule.OMIT);
+        hasJettyStore(client) ? MergeRule.APPEND : MergeRule.OMIT);
   }
 
   private static boolean hasApacheStore(Object transport) {
@@ -89,8 +89,10 @@ public final class CookieJar {
         String.join("; ", handler.get(uri, Map.of()).getOrDefault(HttpHeaders.COOKIE, List.of()));
     if (cookies.isEmpty()) {
       return merged;
-    } else if (ownValues.isEmpty() || mergeRule == MergeRule.ADD_HEADER) {
-      merged.add(HttpHeaders.COOKIE, cookies);
+    } else if (ownValues.isEmpty()) {
+      merged.set(HttpHeaders.COOKIE, cookies);
+    } else if (mergeRule == MergeRule.APPEND) {
+      merged.set(HttpHeaders.COOKIE, String.join("; ", ownValues) + "; " + cookies);
     } else if (mergeRule == MergeRule.PREPEND) {
       merged.set(HttpHeaders.COOKIE, cookies + "; " + String.join("; ", ownValues));
     }

@@ -26,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.cfg.PackageVersion;
 
 /** The application's {@link ServiceNode} with its event loop, admin server and meters. */
 public final class EmbeddedNode implements MeterBinder, AutoCloseable {
@@ -42,6 +43,7 @@ public final class EmbeddedNode implements MeterBinder, AutoCloseable {
   private volatile @Nullable PostgresTracker tracker;
 
   public EmbeddedNode(PulseProperties properties) throws IOException {
+    checkJacksonVersion();
     codePolicy =
         new CodePolicy(
             Profile.SPRING, TrustedCalls.parse(Profile.SPRING, properties.trustedCalls()));
@@ -53,6 +55,16 @@ public final class EmbeddedNode implements MeterBinder, AutoCloseable {
     host = embedded.host();
     registries.add(host.getMeterRegistry());
     openNodes.add(this);
+  }
+
+  /** Spring Boot's version replaces the starter's, and its first 4.0 releases have Jackson 3.0. */
+  private static void checkJacksonVersion() {
+    if (PackageVersion.VERSION.getMinorVersion() == 0
+        && PackageVersion.VERSION.getMajorVersion() == 3) {
+      throw new IllegalStateException(
+          "Pulse Cache needs Jackson 3.1 or later, but found %s; use Spring Boot 4.0.6 or later"
+              .formatted(PackageVersion.VERSION));
+    }
   }
 
   public MethodEndpoint getEndpoint(String methodName) {

@@ -12,7 +12,7 @@ import org.springframework.http.HttpHeaders;
 
 class CookieJarTest {
   @ParameterizedTest
-  @CsvSource({"OMIT, own=1", "PREPEND, kept=2; own=1", "ADD_HEADER, own=1|kept=2"})
+  @CsvSource({"OMIT, own=1", "PREPEND, kept=2; own=1", "APPEND, own=1; kept=2"})
   void mergesLikeTheReplacedClient(CookieJar.MergeRule rule, String expected) throws IOException {
     URI uri = URI.create("http://accounts/session");
     var jar = new CookieJar(new CookieManager(), rule);
@@ -22,7 +22,6 @@ class CookieJarTest {
 
     headers.add(HttpHeaders.COOKIE, "own=1");
 
-    assertThat(String.join("|", jar.addCookies(uri, headers).get(HttpHeaders.COOKIE)))
-        .isEqualTo(expected);
+    assertThat(jar.addCookies(uri, headers).get(HttpHeaders.COOKIE)).containsExactly(expected);
   }
 }
