@@ -98,7 +98,11 @@ class MemoryCapTest {
     for (RawHttpClient client : clients) {
       assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
     }
-    assertStillServing();
+    // Admission may shed the probe while the burst's pipelined requests still run.
+    assertServed(
+        Awaitility.await()
+            .atMost(Duration.ofMinutes(1))
+            .until(this::fetchProbeBody, body -> !body.contains("the instance is overloaded")));
   }
 
   /** The clients arrive one by one, because admission would refuse most of a single burst. */
@@ -151,16 +155,16 @@ class MemoryCapTest {
     }
   }
 
-  /** Admission may shed the probe while the test's pipelined requests still run. */
+  private String fetchProbeBody() throws IOException {
+    return fetchResponse(address, formatRequest("GET /shop/zeros?value=3")).body();
+  }
+
   private void assertStillServing() throws IOException {
-    String body =
-        Awaitility.await()
-            .atMost(Duration.ofMinutes(1))
-            .pollDelay(Duration.ZERO)
-            .until(
-                () -> fetchResponse(address, formatRequest("GET /shop/zeros?value=3")).body(),
-                text -> !text.contains("the instance is overloaded"));
-    assertThat(body).hasSize(3);
+    assertServed(fetchProbeBody());
+  }
+
+  private void assertServed(String probeBody) {
+    assertThat(probeBody).hasSize(3);
     assertThat(directory.resolve("log")).content().doesNotContain("MemoryError");
   }
 }
