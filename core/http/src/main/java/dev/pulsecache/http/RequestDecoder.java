@@ -6,9 +6,12 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.transport.PreemptibleTask;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Decodes the requests of one endpoint. That runs the application's constructors and codecs on a
  * client's input, so it may take any time. It borrows the event loop's thread as a handler does.
  * While such a run overruns, and for large bodies, it uses a few threads of this endpoint instead,
- * so that input that never finishes stops only this endpoint. Its retries take no further thread.
- * Thread-safe.
+ * so that input that never finishes stops only this endpoint. Equal inputs take turns there, so a
+ * client's retries hold no further thread. Thread-safe.
  */
 final class RequestDecoder {
   /** A larger request body would take milliseconds to decode. */
@@ -30,10 +33,8 @@ final class RequestDecoder {
 
   private static final int MAX_WORKER_COUNT = 4;
 
-  private record Input(String uri, ByteBuffer body) {}
-
-  /** The inputs whose decoding has timed out and still runs. Each holds a thread. */
-  private final Set<Input> stuckInputs = ConcurrentHashMap.newKeySet();
+  /** Has each input that is being decoded outside the loop, and the equal ones that wait for it. */
+  private final Map<Input, Queue<Task>> waitingTasksByInput = new ConcurrentHashMap<>();
 
   private final AtomicInteger preemptedCount = new AtomicInteger();
   private final ThreadPoolExecutor workers;
@@ -66,6 +67,27 @@ final class RequestDecoder {
         .executePreemptibly(new Task(exchange, timeout, decoder, onDecoded, onFailure));
   }
 
+  /** Runs the tasks that wait for {@code input}, whose turn the calling thread has. */
+  private void runWaitingTasks(Input input) {
+    Queue<Task> tasks;
+    while ((tasks =
+            waitingTasksByInput.computeIfPresent(input, (_, all) -> all.isEmpty() ? null : all))
+        != null) {
+      Task task = tasks.poll();
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+
+  /** The hash of the body is computed once. */
+  private record Input(int bodyHash, String uri, ByteBuffer body) {
+    @Override
+    public int hashCode() {
+      return 31 * bodyHash + uri.hashCode();
+    }
+  }
+
   private final class Task implements PreemptibleTask, Runnable {
     private final HttpExchange exchange;
     private final Duration timeout;
@@ -73,6 +95,12 @@ final class RequestDecoder {
     private final Consumer<CallKey> onDecoded;
     private final Consumer<Throwable> onFailure;
     private final CompletableFuture<CallKey> result = new CompletableFuture<>();
+
+    /** Null unless this task has been given to the workers. Event loop only. */
+    private @Nullable Runnable workerTask;
+
+    /** Null unless this task has waited for an equal one. */
+    private volatile @Nullable Queue<Task> waitQueue;
 
     Task(
         HttpExchange exchange,
@@ -89,20 +117,41 @@ final class RequestDecoder {
 
     @Override
     public @Nullable Runnable prepareRun() {
-      if (!stuckInputs.isEmpty() && stuckInputs.contains(createInput())) {
-        onFailure.accept(new ProblemException(503, "An equal request is still being decoded"));
-        return null;
-      }
       if (exchange.getRequestBody().length <= MAX_INLINE_BODY_BYTES && preemptedCount.get() == 0) {
         return this;
       }
+      workerTask = this::runInTurn;
       awaitResult();
       try {
-        workers.execute(this);
+        workers.execute(workerTask);
       } catch (OutOfMemoryError e) {
         result.completeExceptionally(e); // The process is at its thread limit.
       }
       return null;
+    }
+
+    private Input createInput() {
+      byte[] body = exchange.getRequestBody();
+      return new Input(Arrays.hashCode(body), exchange.getRequest().uri(), ByteBuffer.wrap(body));
+    }
+
+    private void runInTurn() {
+      Input input = createInput();
+      Queue<Task> ownQueue = new ConcurrentLinkedQueue<>();
+      waitingTasksByInput.compute(
+          input,
+          (_, tasks) -> {
+            if (tasks == null) {
+              return ownQueue;
+            }
+            tasks.add(this);
+            waitQueue = tasks;
+            return tasks;
+          });
+      if (waitQueue == null) {
+        run();
+        runWaitingTasks(input);
+      }
     }
 
     @Override
@@ -118,6 +167,10 @@ final class RequestDecoder {
     public void handlePreemption() {
       preemptedCount.incrementAndGet();
       var _ = result.whenComplete((_, _) -> preemptedCount.decrementAndGet());
+      Input input = createInput();
+      if (waitingTasksByInput.putIfAbsent(input, new ConcurrentLinkedQueue<>()) == null) {
+        var _ = result.whenCompleteAsync((_, _) -> runWaitingTasks(input), workers);
+      }
       awaitResult();
     }
 
@@ -128,17 +181,19 @@ final class RequestDecoder {
               .completeOnTimeout(result.handle((_, _) -> true), false, timeout.toNanos())
               .thenAccept(
                   isDone -> {
-                    if (!isDone && !workers.remove(this)) {
-                      Input input = createInput();
-                      stuckInputs.add(input);
-                      var _ = result.whenComplete((_, _) -> stuckInputs.remove(input));
+                    if (!isDone) {
+                      cancelWait();
                     }
                     exchange.runOnLoop(isDone ? this::finishRun : this::reportTimeout);
                   });
     }
 
-    private Input createInput() {
-      return new Input(exchange.getRequest().uri(), ByteBuffer.wrap(exchange.getRequestBody()));
+    private void cancelWait() {
+      workers.remove(workerTask);
+      Queue<Task> tasks = waitQueue;
+      if (tasks != null) {
+        tasks.remove(this);
+      }
     }
 
     private void reportTimeout() {

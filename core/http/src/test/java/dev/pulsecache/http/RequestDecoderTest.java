@@ -147,7 +147,7 @@ class RequestDecoderTest {
         for (RawHttpClient client : clients) {
           assertThat(client.readResponse().getStatusCode()).isEqualTo(503);
         }
-        assertThat(SlowRequest.blockedCount).hasValueLessThan(10);
+        assertThat(SlowRequest.blockedCount).as("equal requests take turns").hasValueLessThan(5);
       } finally {
         SlowRequest.released.complete(null);
       }
