@@ -118,7 +118,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.transport =
         options
             .transportFactory()
-            .createTransport(loop, config.name(), instanceId, LinkSettings.DEFAULT);
+            .createTransport(
+                loop, config.name(), instanceId, LinkSettings.forLease(config.lease()));
     this.manager =
         new CacheManager(clock, config.lease(), config.memory(), new SecureRandom().nextLong());
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());

@@ -16,15 +16,16 @@ final class LinkTimestamps {
   private static final int HEADER = FrameHeader.encode(FrameHeader.TIMESTAMP, Long.BYTES);
   private static final long INTERVAL_NS = 1_000_000_000;
 
-  /** The offset may grow by the elapsed time divided by this, because clock rates differ. */
-  private static final int DRIFT_DIVISOR = 100;
-
   /** A delay that stays constant for this long is a step of a clock, as after a VM migration. */
   private static final long CLOCK_STEP_DURATION_NS = 30_000_000_000L;
 
   private static final long CLOCK_STEP_TOLERANCE_NS = 250_000_000;
 
   private final Clock clock;
+
+  /** The offset may grow by this share of the elapsed time, because clock rates differ. */
+  private final double maxClockDrift;
+
   private long nextTimestampNs;
   private long peerTimestampNs;
   private long arrivalNs;
@@ -34,8 +35,9 @@ final class LinkTimestamps {
   private long lastDelayNs;
 
   /** Call it when the handshake with {@code peerTimestampNs} arrives. */
-  LinkTimestamps(Clock clock, long peerTimestampNs) {
+  LinkTimestamps(Clock clock, long peerTimestampNs, double maxClockDrift) {
     this.clock = clock;
+    this.maxClockDrift = maxClockDrift;
     this.peerTimestampNs = peerTimestampNs;
     this.arrivalNs = clock.getMonotonicNs();
     this.nextTimestampNs = arrivalNs + INTERVAL_NS;
@@ -82,7 +84,8 @@ final class LinkTimestamps {
     clockOffsetNs =
         nowNs - stableSinceNs >= CLOCK_STEP_DURATION_NS
             ? offsetNs
-            : Math.min(offsetNs, clockOffsetNs + (nowNs - arrivalNs) / DRIFT_DIVISOR);
+            : Math.min(
+                offsetNs, clockOffsetNs + (long) (maxClockDrift * (double) (nowNs - arrivalNs)));
     peerTimestampNs = timestampNs;
     arrivalNs = nowNs;
   }

@@ -176,7 +176,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     if (!isOpen()) {
       return null;
     }
-    timestamps = new LinkTimestamps(SystemClock.INSTANCE, peer.timestampNs());
+    timestamps =
+        new LinkTimestamps(
+            SystemClock.INSTANCE, peer.timestampNs(), transport.getSettings().maxClockDrift());
     if (listedIdentity == null
         || peer.deployment() == null
         || listedIdentity.matches(peer.deployment())) {

@@ -19,8 +19,8 @@ final class LinkTimestampsTest {
 
   private final TestClock callerClock = new TestClock(SECONDS.toNanos(7_000));
   private final TestClock calleeClock = new TestClock(SECONDS.toNanos(10));
-  private final LinkTimestamps caller = new LinkTimestamps(callerClock, calleeClock.nowNs);
-  private final LinkTimestamps callee = new LinkTimestamps(calleeClock, callerClock.nowNs);
+  private final LinkTimestamps caller = new LinkTimestamps(callerClock, calleeClock.nowNs, 0.01);
+  private LinkTimestamps callee = new LinkTimestamps(calleeClock, callerClock.nowNs, 0.01);
 
   private static final class TestClock implements Clock {
     long nowNs;
@@ -61,6 +61,17 @@ final class LinkTimestampsTest {
     calleeClock.nowNs += SECONDS.toNanos(10_000);
 
     assertThat(transferWrite(0)).isEqualTo(5000);
+  }
+
+  @Test
+  void driftWithinTheConfiguredBoundIsNoDelay() {
+    callee = new LinkTimestamps(calleeClock, callerClock.nowNs, 0.035);
+    for (int second = 0; second < 300; second++) {
+      callerClock.nowNs += 966_000_000;
+      calleeClock.nowNs += 1_000_000_000;
+
+      assertThat(transferWrite(0)).isEqualTo(5000);
+    }
   }
 
   @Test

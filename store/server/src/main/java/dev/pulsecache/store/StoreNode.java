@@ -154,7 +154,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             loop,
             options
                 .transportFactory()
-                .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT),
+                .createTransport(
+                    loop, config.name(), local.id(), LinkSettings.forLease(config.lease())),
             config,
             shard,
             registry,
