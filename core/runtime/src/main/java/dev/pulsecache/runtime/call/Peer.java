@@ -206,6 +206,11 @@ public final class Peer {
     return false;
   }
 
+  /** Returns whether the last link was lost, and no later one has carried a response. */
+  public boolean isDown() {
+    return isDown;
+  }
+
   /**
    * Returns whether the peer counts as down only by a failure that is older than a probe interval.
    */

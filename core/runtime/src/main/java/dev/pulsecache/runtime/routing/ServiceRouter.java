@@ -238,7 +238,16 @@ final class ServiceRouter implements Router {
         return index;
       }
       unhealthyAttemptCount++;
-      return findBestInstance(members.size() > 1 ? lastPeer : null, false);
+      index = selector.findInstance(routingHash, this::mayBeReachable);
+      return index != KeyRing.NO_INSTANCE
+          ? index
+          : findBestInstance(members.size() > 1 ? lastPeer : null, false);
+    }
+
+    /** An instance that is slow, or whose lease is late, still answers. */
+    private boolean mayBeReachable(int index) {
+      Peer peer = members.get(index);
+      return !peer.equals(lastPeer) && isEligible(peer) && !peer.isDown();
     }
 
     private int spillIfBusy(int index) {

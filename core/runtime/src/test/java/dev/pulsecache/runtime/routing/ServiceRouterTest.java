@@ -2,8 +2,10 @@ package dev.pulsecache.runtime.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.PortAllocator;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.MemoryLimits;
@@ -18,6 +20,8 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -70,6 +74,25 @@ class ServiceRouterTest {
 
     assertThat(route.handleFailedResponse(foreign, Status.UNKNOWN_ENDPOINT, new byte[0])).isZero();
     assertThat(route.selectPeer()).isNotEqualTo(foreign);
+  }
+
+  @Test
+  void prefersAnUnhealthyInstanceToOnesThatAreDown() throws IOException {
+    Address unusedAddress = PortAllocator.allocateAddress();
+    List<Peer> peers =
+        IntStream.range(0, 3)
+            .mapToObj(index -> new Peer(caller, unusedAddress, "leaf-" + index))
+            .toList();
+    var router = new ServiceRouter("a");
+    router.setPeers(peers, 8, CallerLocation.NO_ZONE);
+    List<Peer> crashedPeers = peers.subList(0, 2);
+    loop.runUnlessStopped(() -> crashedPeers.forEach(Peer::measureRoundTrip));
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> loop.submit(() -> crashedPeers.stream().allMatch(Peer::isDown)).join());
+    peers.getLast().recordApplicationDown();
+
+    assertThat(loop.submit(() -> getOwners(router)).join()).containsOnly("leaf-2");
   }
 
   @Test
