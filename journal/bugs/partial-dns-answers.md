@@ -4,10 +4,10 @@
 
 **Cause.** Each answer replaced the members, so every second a caller closed links and dropped the responses that had come over them.
 
-**Fix.** `DnsAnswerMerger` takes the answers for partial once one brings an omitted address back while it omits another. It then keeps an address until a random subset would have had it twelve times.
+**Fix.** `DnsAnswerMerger` takes the answers for partial once five have each brought an omitted address back while omitting another. One sufficed at first, and a model tester showed that a blue-green rollback then kept the removed instances for 24 s. It then keeps an address until a random subset would have had it twelve times.
 
 **Not chosen.** Keeping every omitted address for a fixed time would delay each removal for everyone, and no fixed time suits both two of four and three of forty. Keeping it while it is healthy would make a removal from DNS ineffective.
 
 **Test.** `DnsAnswerMergerTest`. No real name server was run.
 
-**Cost.** With partial answers, a removed instance stays a member for 12 s times the ratio of all addresses to those of an answer. That also holds for as long after one instance becomes ready again in the second in which another leaves.
+**Cost.** With partial answers, a removed instance stays a member for 12 s times the ratio of all addresses to those of an answer. The first answers of a new caller still replace its links.

@@ -10,8 +10,8 @@ import java.util.Set;
  * subset each time, and a caller that followed those would keep dropping its links and their cached
  * responses. Not thread-safe.
  *
- * <p>Answers count as partial after one has exchanged an address for one that had been omitted.
- * Otherwise the latest answer is complete, so a removal takes effect at once.
+ * <p>Answers count as partial after several have exchanged an address for one that had been
+ * omitted. Otherwise the latest answer is complete, so a removal takes effect at once.
  */
 final class DnsAnswerMerger {
   /** A random subset omits an address for this many mean intervals with a probability of e^-12. */
@@ -19,10 +19,14 @@ final class DnsAnswerMerger {
 
   private static final int MAX_RETAINED_ANSWER_COUNT = 600;
 
+  /** The rollback of a blue-green deploy is one exchange, and a second attempt another. */
+  private static final int MIN_EXCHANGE_COUNT = 5;
+
   private final Map<String, Long> lastAnswerIndexesByAddress = new LinkedHashMap<>();
   private Set<String> previousAnswer = Set.of();
   private long answerIndex;
   private long lastExchangeIndex = Long.MIN_VALUE;
+  private long exchangeCount;
 
   /** Returns the addresses to use from now on. {@code answer} has no duplicates. */
   List<String> mergeAnswer(List<String> answer) {
@@ -30,12 +34,16 @@ final class DnsAnswerMerger {
     Set<String> currentAnswer = Set.copyOf(answer);
     if (!currentAnswer.containsAll(previousAnswer) && answer.stream().anyMatch(this::wasOmitted)) {
       lastExchangeIndex = answerIndex;
+      exchangeCount++;
     }
     previousAnswer = currentAnswer;
     answer.forEach(address -> lastAnswerIndexesByAddress.put(address, answerIndex));
     long expiredIndex = answerIndex - computeRetainedAnswerCount(answer.size());
     lastAnswerIndexesByAddress.values().removeIf(index -> index <= expiredIndex);
-    return lastExchangeIndex > expiredIndex
+    if (lastExchangeIndex <= expiredIndex) {
+      exchangeCount = 0;
+    }
+    return exchangeCount >= MIN_EXCHANGE_COUNT
         ? List.copyOf(lastAnswerIndexesByAddress.keySet())
         : answer;
   }

@@ -41,6 +41,10 @@ class DnsAnswerMergerTest {
             List.of("a", "b", "c"),
             List.of("b", "c", "d"), // A rolling deploy.
             List.of("c", "d", "e"),
+            List.of("f", "g"), // A blue-green deploy, and two rollbacks.
+            List.of("c", "d", "e"),
+            List.of("f", "g"),
+            List.of("c", "d", "e"),
             List.of("e"),
             List.of());
 
