@@ -56,8 +56,49 @@ Three sets of machines each ran `6b072c2a` and `8187e0a4`, each build with its o
 | Mean errors from 80,000 to 105,000/s, % | | 6.2, 1.1, 1.3 | **7.8, 6.0, 4.5** |
 
 Cores and p50 are medians of 5 s intervals. The final ramp starts 43 s after the pause, from which the release had not recovered in sets A and C; before it, the release served 60,000/s within 0.1% in sets B and C.
-So the highest rate rose by about a fifth at most. **Beyond that rate the new build refuses more than the release, in all three sets.** The cause was not traced; admission's [overshoot](slow-minority.md) is the first suspect.
+So the highest rate rose by about a fifth at most. **Beyond that rate the new build refuses more than the release, in all three sets.** [That comparison is confounded](#beyond-the-capacity), mainly by the placement.
 The hosts' samples of the second round were not saved, so the split of the new build's time is that of set B alone.
+
+## Beyond the capacity
+
+**Wrong guess:** the suspect was the [tolerance for a slow minority](slow-minority.md). The simulation does not support that, and no rule was changed.
+
+The real runs differed in more than the product:
+
+- Each build had its own placement, and the new one [assumes cold caches](placement.md#cold-caches). The mean host's JVM time fell by 9%, but that of the five fullest only by 2 to 4%. Their packets changed by 2% or less.
+- In set B's run of the new build, one host lost 2.4 to 3.1 of its four cores to steal throughout the ramp. The release's run has no samples.
+- In set A both builds collapsed at second 440, to 26 and 34% errors. So a collapse of 10 s is not new. Set C's at second 470 is unexplained.
+
+The errors come in such episodes, and fall again at higher rates. In set B's, calls rose by 43% while the offered rate rose by 14%. Writes waited 74 ms for their holders instead of 28, and responses that were unsaved for a write in progress rose from 1,600 to 15,000 a second.
+So a long queue at one host probably makes more work for all.
+
+    bin/simulate scale --real-time --no-check --zones 3 --zone-round-trip 2ms --scale 0.04 --hosts 18 --shards 8 --key-share 0.04 --cpu-steal --host-speed SPEED --seed SEED \
+        benchmarks/workloads/{pullwick-peak,pullwick-holiday,pullwick-holiday-sizing}.yaml overlay.yaml
+
+The overlay is `zones/holiday-slow-hosts.yaml` without its fault. It reaches a rate of 400,000 at second 334 and 900,000 at second 366, with the feed in proportion, and is scored from second 330. A run takes four minutes of one core.
+Cells are errors in percent, from one run each. The earlier placement is `COLD_SHARE = 0`.
+
+| Host speed; seed | 0.55; 1 | 0.55; 2 | 0.55; 3 | 0.5; 3 | 0.5; 4 | 0.5; 5 |
+|---|--:|--:|--:|--:|--:|--:|
+| `6b072c2a` | 1.6 | 0.4 | 3.1 | 20.3 | 36.8 | 5.0 |
+| `4d82a9b6` with the earlier placement | 0.9 | 1.0 | 2.6 | 19.5 | 20.9 | 5.5 |
+| `4d82a9b6` with its own, like the rows below | **24.6** | **5.7** | 1.2 | 20.8 | 21.8 | **17.9** |
+| Every notice counts in full, as in the release | 22.2 | 4.4 | | | | |
+| No call spills to a less busy instance | | 5.6 | | | | |
+| The target adds at most 80 ms, instead of 200 | | 3.7 | | | | |
+| [Overdue requests](overdue-requests.md) always lower the limit | 17.3 | 3.0 | 0.6 | | | |
+| The same, also below an age of 300 ms | | 4.8 | | | | |
+| They do so for 3 s after a refusal | 22.0 | 6.0 | 0.3 | | | |
+| The same, and while a long queue waits for slots | | 6.2 | | | | |
+| For 3 s after a refusal they do so, and the target adds at most 80 ms | 19.5 | 6.2 | 0.9 | | 17.6 | |
+
+**With one placement, the two builds refuse about the same.** The placement decides which processes share the slowest hosts, and that outweighs every rule. The new one is not worse everywhere:
+on 45 hosts of speed 0.47 without `--cpu-steal`, it failed 0.1 and 1.4% with seeds 1 and 2, and the earlier one 3.1 and 0.2%. Each size has only one placement of each kind, so it stays.
+
+Adding meters alone changed the 5.7 to 5.0, so small differences mean nothing. Only the unrestricted rule for overdue requests gained with all three seeds. It fails `ignoresRequestsThatAwaitAFailedDependencyOnABusyMachine` and
+`ignoresQueuesWhileAnEndpointIsAsSlowAsUsual`, and with `--slow-host-share 0.1` at a steady rate it failed 6.6 and 2.2% against 6.9 and 0.7%.
+
+Both builds still collapse beyond the capacity of their slowest hosts: up to 73% of the requests fail if a leader is replaced meanwhile. A further comparison on real machines should give both builds one placement.
 
 ## Where the time goes
 
