@@ -25,7 +25,7 @@ Every line is detected. Most rewrites only follow a new signature. These had los
 | `ManagerFailureTest` | **Weakened, and replaced.** It cleared the caller's cache, so it no longer showed that the caller stops hitting before the leaf stops waiting. It now has a lease of 2 s, and checks that order and that the grant timed out. |
 | `ShortLeaseTest` | A deliberate change of behavior: a read waits for up to half a link timeout for a late service, where it did not wait. The test pins both ends. |
 | `SimulationTest` | **Weakened, and restored** by [a fix](bugs/late-results-after-a-reset.md). It excuses no seed, where 6b072c2a excused one. |
-| `SimulationKnownIssuesTest` | Its former seeds 246, 1976 and 8004242 passed before today's fixes, possibly only because their schedules had moved. They and the two later ones must now pass, and the class is gone. The loss in intermittent partitions that 1976 showed was not traced. |
+| `SimulationKnownIssuesTest` | Its former seeds 246, 1976 and 8004242 passed before today's fixes, possibly only because their schedules had moved. They and the two later ones must now pass. The class has two other seeds, from the campaign below. The loss in intermittent partitions that 1976 showed was not traced. |
 
 ## Older doubts
 
@@ -37,3 +37,10 @@ Every line is detected. Most rewrites only follow a new signature. These had los
 | Regression seeds may no longer reach their bugs. | True of any seed. Today's four fixes each have a scripted test and a mutant. |
 | `ElectionPolicyTest` keeps a leader with a delay of two ticks for 30 ticks, not 100. | A rule replaces that leader after 40 ticks, which the next case pins. Not restored. |
 | `keepsLeadershipWhileTheCacheIsInUse`, `severalSlowInstancesAreNotEjected` | Their rules changed. `leaderWithALargeCacheStays` and `moreThanAThirdOfTheInstancesAreNotEjected` check today's bounds. |
+
+## Campaign
+
+With the four fixes, the first 30,000 seeds of each of the six scenarios had no stale read, and none missed the limit of survival. Three missed that of liveness; the two that were replayed also fail without the fixes.
+
+- `faults` 8694 has a suspended result at the limit. Its graph has over 16 levels and leases from 0.5 s, which probably lapse in every round. It was not traced further.
+- `long_lease_faults` 20592 is still acknowledging when a drain's 90 ms end, with two steps per slice and a guard for every entry. The same seed of `long_lease_outages` reports the same.
