@@ -15,7 +15,11 @@ made so that a price lookup is cached, also hid the charge.
 - **Fix:** Write handlers have a policy of their own. It ignores `trusted_calls` and `@PulseConstant`, and reports an assignment to a static field or to an object that the run did not create.
   `Registry.addEffectFreeCalls` declares what a write may use and still be safe to retry. `SolePolicy` removes a hook only if both policies trust it.
 - **Test:** `WriteOutcomeTest.failureAfterUseOfDeclaredObjectIsPartial`, `onlyEffectFreeDeclarationCoversCallOfWrite` and `failureAfterAssignmentToSharedFieldIsPartial`; `SolePolicyTest.keepsHooksThatOnlyTheWritePolicyNeeds`.
-- **Not counted:** logging, metrics, a discarded increment of an atomic counter, and an element of a `@PulseConstant` array of primitives or strings, whose change already makes that declaration false.
+- **Not counted:** logging, and the meters of a metrics library.
+- **After a test of the fix:** A model tester found three changes without a hook: a constructor's assignment to another instance of its class, a discarded `decrementAndGet()`, and an element of a `@PulseConstant int[]`.
+  They now have hooks that only writes use. The fields of a write's own request counted as shared, which turned 500 into 504, so the request is now decoded inside the run (`fieldsOfTheRequestAreNotShared`).
+- **Sibling, by reading:** A value that a run has decoded without a violation is shared with later reads, which skip its checks. A write may now do that only if its declarations are also those of reads
+  (`CheckedRunTest.writeWithFurtherDeclarationsPassesNoCheckOfReads`).
 
 | Option | Why not |
 |---|---|

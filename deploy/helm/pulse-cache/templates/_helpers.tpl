@@ -114,7 +114,7 @@ volumeMounts:
 {{- range $deployment.metadata.managedFields }}
 {{- $isScaled = or $isScaled (eq (default "" .subresource) "scale") }}
 {{- end }}
-{{- if not $isScaled }}
+{{- if and (not $isScaled) (gt (int $deployment.spec.replicas) 1) }}
 {{- fail (printf "Adding maxReplicas would delete all but one pod of %s. First run: kubectl scale --namespace=%s deployment/%s --replicas=%d" .name .namespace .name (add1 $deployment.spec.replicas)) }}
 {{- end }}
 {{- end }}

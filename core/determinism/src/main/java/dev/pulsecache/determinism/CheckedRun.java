@@ -189,7 +189,7 @@ public final class CheckedRun {
    */
   public static boolean hasPassedChecks() {
     CheckedRun run = findCurrent();
-    return run != null && run.firstViolation == null;
+    return run != null && run.firstViolation == null && run.policy.impliesReadChecks;
   }
 
   /**

@@ -35,10 +35,17 @@ public final class CodePolicy {
     }
   }
 
+  private enum Purpose {
+    READS,
+    WRITES,
+
+    /** Writes that may use members which reads may not. */
+    LENIENT_WRITES
+  }
+
   private static final List<CodePolicy> DEFAULT_POLICIES =
       Stream.of(Profile.values())
-          .map(
-              profile -> new CodePolicy(profile, TrustedCalls.NONE, /* isForWrites= */ false, null))
+          .map(profile -> new CodePolicy(profile, TrustedCalls.NONE, Purpose.READS, null))
           .toList();
 
   final Profile profile;
@@ -51,6 +58,9 @@ public final class CodePolicy {
    */
   final boolean isForWrites;
 
+  /** Whether code that passes the checks of this policy would pass those of a read. */
+  final boolean impliesReadChecks;
+
   final @Nullable CodePolicy writePolicy;
 
   private final Map<Object, Inspection> permittedValues = createWeakIdentityMap();
@@ -59,7 +69,7 @@ public final class CodePolicy {
 
   /** Creates the policy of an application that has no write handler. */
   public CodePolicy(Profile profile, TrustedCalls trustedCalls) {
-    this(profile, trustedCalls, /* isForWrites= */ false, null);
+    this(profile, trustedCalls, Purpose.READS, null);
     SolePolicy.addPolicy(this);
   }
 
@@ -68,19 +78,24 @@ public final class CodePolicy {
     this(
         profile,
         trustedCalls,
-        /* isForWrites= */ false,
-        new CodePolicy(profile, effectFreeCalls, /* isForWrites= */ true, null));
+        Purpose.READS,
+        new CodePolicy(
+            profile,
+            effectFreeCalls,
+            trustedCalls.containsAll(effectFreeCalls) ? Purpose.WRITES : Purpose.LENIENT_WRITES,
+            null));
     SolePolicy.addPolicy(this);
   }
 
   private CodePolicy(
       Profile profile,
       TrustedCalls trustedCalls,
-      boolean isForWrites,
+      Purpose purpose,
       @Nullable CodePolicy writePolicy) {
     this.profile = profile;
     this.trustedCalls = trustedCalls;
-    this.isForWrites = isForWrites;
+    this.isForWrites = purpose != Purpose.READS;
+    this.impliesReadChecks = purpose != Purpose.LENIENT_WRITES;
     this.writePolicy = writePolicy;
     this.sharedValues =
         new SharedValues(Allowlists.getAllowlist(profile), trustedCalls, ApplicationCode::contains);

@@ -96,7 +96,19 @@ final class FieldAccess {
    * @param isTrusted whether {@code check} has no effect in the runs of a policy
    */
   record ReadHook(
-      BiConsumer<@Nullable Object, @Nullable Object> check, Predicate<CodePolicy> isTrusted) {}
+      BiConsumer<@Nullable Object, @Nullable Object> check, Predicate<CodePolicy> isTrusted) {
+    /** Returns a hook that checks only the runs of write handlers. */
+    ReadHook restrictToWrites() {
+      return new ReadHook(
+          (owner, value) -> {
+            CheckedRun run = CheckedRun.findCurrent();
+            if (run != null && run.policy.isForWrites) {
+              check.accept(owner, value);
+            }
+          },
+          policy -> !policy.isForWrites || isTrusted.test(policy));
+    }
+  }
 
   private final Location location;
   private final Field field;
@@ -127,7 +139,10 @@ final class FieldAccess {
     var access = new FieldAccess(location, field);
     var hook = new ReadHook(access::checkRead, access::isTrusted);
     if (SharedValues.isDeclaredConstant(field)) {
-      return mayHoldDeclaredElements(field) ? hook : null;
+      if (mayHoldDeclaredElements(field)) {
+        return hook;
+      }
+      return field.getType().isArray() ? hook.restrictToWrites() : null;
     }
     if (ApplicationCode.contains(field.getDeclaringClass())) {
       return isChecked(field) ? hook : null;

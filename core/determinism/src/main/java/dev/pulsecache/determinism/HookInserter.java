@@ -105,6 +105,9 @@ final class HookInserter implements CodeTransform {
   /** The objects that the method has allocated and not yet passed to a constructor. */
   private int uninitializedCount;
 
+  /** Whether the method is a constructor that has called that of its superclass. */
+  private boolean isReceiverInitialized;
+
   /** The first {@code captureCount} parameters of {@code method} are captured values to check. */
   HookInserter(ClassModel model, MethodModel method, CodeModel body, int captureCount) {
     this.captureCount = captureCount;
@@ -160,7 +163,7 @@ final class HookInserter implements CodeTransform {
       if (element instanceof FieldInstruction access
           && isChecked(access)
           && !access.owner().asInternalName().startsWith("org/hibernate/")) {
-        instrumentAccess(code, access);
+        instrumentAccess(code, access, "linkRead", "linkWrite");
       } else {
         code.with(element);
       }
@@ -201,7 +204,10 @@ final class HookInserter implements CodeTransform {
       case FieldInstruction access
           when ENUM_CONSTANTS_FIELDS.contains(access.name().stringValue()) ->
           code.invokedynamic(describeTypeHook(access.owner())).with(element);
-      case FieldInstruction access when isChecked(access) -> instrumentAccess(code, access);
+      case FieldInstruction access when isChecked(access) ->
+          instrumentAccess(code, access, "linkRead", "linkWrite");
+      case FieldInstruction access when mayBeEffect(access) ->
+          instrumentAccess(code, access, "linkCounterRead", "linkAssignment");
       default -> code.with(element);
     }
   }
@@ -237,6 +243,7 @@ final class HookInserter implements CodeTransform {
         // In the constructor, because libraries create objects by reflection.
         code.invokedynamic(INHERITANCE_HOOK);
         code.aload(0).invokedynamic(ALLOCATION_HOOK);
+        isReceiverInitialized = true;
       }
     }
   }
@@ -262,20 +269,34 @@ final class HookInserter implements CodeTransform {
         isOwnField
             && access.opcode() == Opcode.PUTFIELD
             && method.methodName().equalsString(INIT_NAME);
-    boolean isOwnScalar =
-        isOwnField
-            && !mayBeMutable(access.typeSymbol())
-            && model.fields().stream()
-                .anyMatch(
-                    field ->
-                        field.fieldName().equals(access.name())
-                            && field.flags().has(AccessFlag.FINAL));
+    boolean isOwnScalar = !mayBeMutable(access.typeSymbol()) && isOwnFinalField(access);
     return !isInitialization
         && !isOwnScalar
         && !isGenerated(access.name().stringValue())
         && !access.owner().asInternalName().startsWith(LISTENER_CLASS_PREFIX)
         && !(access.opcode() == Opcode.GETFIELD && isDiscardedIncrement(index + 1))
         && !(access.opcode() == Opcode.GETSTATIC && isDiscardedIncrement(index + 1));
+  }
+
+  private boolean isOwnFinalField(FieldInstruction access) {
+    return access.owner().equals(model.thisClass())
+        && model.fields().stream()
+            .anyMatch(
+                field ->
+                    field.fieldName().equals(access.name()) && field.flags().has(AccessFlag.FINAL));
+  }
+
+  /** Returns whether an {@code access} that is no input of a read can be the effect of a write. */
+  private boolean mayBeEffect(FieldInstruction access) {
+    if (isGenerated(access.name().stringValue())) {
+      return false;
+    }
+    return switch (access.opcode()) {
+      // A constructor can also assign the field of another instance.
+      case PUTFIELD -> isReceiverInitialized && !isOwnFinalField(access);
+      case GETFIELD, GETSTATIC -> isDiscardedIncrement(index + 1);
+      default -> false;
+    };
   }
 
   /** Matches a statement such as {@code counter.incrementAndGet();}, which reads no value. */
@@ -289,11 +310,16 @@ final class HookInserter implements CodeTransform {
             || List.of(Opcode.POP, Opcode.POP2).contains(instructions.get(callIndex + 1).opcode()));
   }
 
-  private void instrumentAccess(CodeBuilder code, FieldInstruction access) {
+  private void instrumentAccess(
+      CodeBuilder code,
+      FieldInstruction access,
+      String readBootstrapName,
+      String writeBootstrapName) {
     boolean isWide = TypeKind.from(access.typeSymbol()).slotSize() == 2;
     boolean isPrimitive = access.typeSymbol().isPrimitive();
-    DynamicCallSiteDesc readHook = describeHook("linkRead", READ_CONSUMER, access.field());
-    DynamicCallSiteDesc writeHook = describeHook("linkWrite", OBJECT_CONSUMER, access.field());
+    DynamicCallSiteDesc readHook = describeHook(readBootstrapName, READ_CONSUMER, access.field());
+    DynamicCallSiteDesc writeHook =
+        describeHook(writeBootstrapName, OBJECT_CONSUMER, access.field());
     switch (access.opcode()) {
       // The read is repeated after the hook, which may have begun to track the field.
       case GETFIELD ->

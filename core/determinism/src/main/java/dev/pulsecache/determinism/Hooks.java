@@ -128,7 +128,24 @@ public final class Hooks {
       String descriptor,
       String callerMethod) {
     var location = new Location(caller.lookupClass(), callerMethod);
+    return linkReadHook(type, FieldAccess.createReadHook(location, owner, name, descriptor));
+  }
+
+  /** Like {@link #linkRead}, for a counter whose increment is an effect, but no input. */
+  public static CallSite linkCounterRead(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
+    var location = new Location(caller.lookupClass(), callerMethod);
     FieldAccess.ReadHook hook = FieldAccess.createReadHook(location, owner, name, descriptor);
+    return linkReadHook(type, hook == null ? null : hook.restrictToWrites());
+  }
+
+  private static CallSite linkReadHook(MethodType type, FieldAccess.@Nullable ReadHook hook) {
     return hook == null
         ? linkEmpty(type)
         : new ConstantCallSite(
@@ -145,15 +162,27 @@ public final class Hooks {
       String descriptor,
       String callerMethod) {
     CallSite tracking = linkConsumer(type, FieldAccess.createWriteHook(owner, name));
+    CallSite check = linkAssignment(caller, hookName, type, owner, name, descriptor, callerMethod);
+    return new ConstantCallSite(
+        MethodHandles.foldArguments(check.getTarget(), tracking.getTarget()));
+  }
+
+  /** Like {@link #linkWrite}, but only checks for the effect of a write handler. */
+  public static CallSite linkAssignment(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
     var assignment =
         FieldAssignment.create(new Location(caller.lookupClass(), callerMethod), owner, name);
     if (assignment == null) {
-      return tracking;
+      return linkEmpty(type);
     }
     MethodHandle check = linkConsumer(type, assignment::checkCurrentRun).getTarget();
-    return new ConstantCallSite(
-        MethodHandles.foldArguments(
-            SolePolicy.guardHook(check, assignment::isPermitted), tracking.getTarget()));
+    return new ConstantCallSite(SolePolicy.guardHook(check, assignment::isPermitted));
   }
 
   /** Links the hook at a class literal, or at the list of an enum's constants. */

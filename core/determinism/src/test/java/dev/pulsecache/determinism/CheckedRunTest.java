@@ -143,6 +143,22 @@ class CheckedRunTest {
   }
 
   @Test
+  void writeWithFurtherDeclarationsPassesNoCheckOfReads() {
+    var calls =
+        TrustedCalls.parse(
+            Profile.JAVA_HANDLER,
+            List.of("java.lang.System.getenv", CheckedRun.class.getName() + ".*"));
+    for (TrustedCalls readCalls : List.of(calls, TrustedCalls.NONE)) {
+      CodePolicy policy = new CodePolicy(Profile.JAVA_HANDLER, readCalls, calls).getWritePolicy();
+      boolean hasPassed;
+      try (var _ = new CheckedRun(policy, _ -> {}).enter()) {
+        hasPassed = CheckedRun.hasPassedChecks();
+      }
+      assertThat(hasPassed).isEqualTo(readCalls.equals(calls));
+    }
+  }
+
+  @Test
   void permitsDeterministicCode() {
     Supplier<?> code =
         () -> {

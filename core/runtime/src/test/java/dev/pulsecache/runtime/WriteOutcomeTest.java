@@ -12,6 +12,7 @@ import dev.pulsecache.api.PulseConstant;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.manager.Outcome;
 import dev.pulsecache.runtime.handler.HandlerContext;
@@ -138,11 +139,42 @@ class WriteOutcomeTest {
   private static final class Order {
     static final Order SHARED = new Order();
     static int lastAmount;
+    static final AtomicInteger STOCK = new AtomicInteger();
+    @PulseConstant static final int[] LIMITS = {0};
     int amount;
+
+    Order() {
+      amount = 1;
+    }
+
+    Order(Order previous) {
+      previous.amount = 0;
+    }
+  }
+
+  public static final class Payment {
+    public int cents;
+  }
+
+  @Test
+  void fieldsOfTheRequestAreNotShared() {
+    var pay = WriteEndpoint.of("front.pay", Payment.class, Integer.class);
+    cluster.checkHandlers();
+    cluster.addWrite(pay, (context, payment) -> context.call(MIDDLE, payment.cents++));
+    startCluster((_, value) -> value);
+
+    assertThat(cluster.getStatus(pay, new Payment())).isEqualTo(Status.UNAVAILABLE);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, UNAVAILABLE", "1, OUTCOME_UNKNOWN", "2, OUTCOME_UNKNOWN"})
+  @CsvSource({
+    "0, UNAVAILABLE",
+    "1, OUTCOME_UNKNOWN",
+    "2, OUTCOME_UNKNOWN",
+    "3, OUTCOME_UNKNOWN",
+    "4, OUTCOME_UNKNOWN",
+    "5, OUTCOME_UNKNOWN"
+  })
   void failureAfterAssignmentToSharedFieldIsPartial(int target, Status expectedStatus) {
     cluster.checkHandlers();
     startCluster(
@@ -150,6 +182,9 @@ class WriteOutcomeTest {
           switch (value) {
             case 0 -> new Order().amount = value;
             case 1 -> Order.SHARED.amount = value;
+            case 2 -> new Order(Order.SHARED).amount = value;
+            case 3 -> Order.STOCK.decrementAndGet();
+            case 4 -> Order.LIMITS[0] = value;
             default -> Order.lastAmount = value;
           }
           return context.call(MIDDLE, value);

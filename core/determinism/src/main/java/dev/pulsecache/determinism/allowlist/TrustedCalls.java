@@ -92,6 +92,11 @@ public final class TrustedCalls {
     return declarations.contains(exact) || containsAllMembers(className);
   }
 
+  /** Returns whether each declaration of {@code other} is also one of these. */
+  public boolean containsAll(TrustedCalls other) {
+    return declarations.containsAll(other.declarations);
+  }
+
   boolean containsAllMembers(String className) {
     String name = normalizeClassName(className);
     return declarations.stream().anyMatch(declaration -> declaration.coversAllMembers(name));

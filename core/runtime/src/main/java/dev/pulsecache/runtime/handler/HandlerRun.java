@@ -34,6 +34,7 @@ import dev.pulsecache.transport.WireLimits;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -245,20 +246,25 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       return;
     }
     hasStarted = true;
+    CheckedWriteHandler<Q, R>.Run write = CheckedWriteHandler.createRun(binding.handler(), context);
+    Supplier<Q> decoder = () -> decodeRequest(binding.endpoint());
     Q request;
     try {
       request =
           scope
               .getMemory()
               .decodeCharged(
-                  endpoint.getName(), key.getArgument(), () -> decodeRequest(binding.endpoint()));
+                  endpoint.getName(),
+                  key.getArgument(),
+                  write == null ? decoder : () -> write.decodeRequest(decoder));
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;
     }
     R response;
     try {
-      response = binding.handler().handle(context, request);
+      response =
+          write == null ? binding.handler().handle(context, request) : write.handleRequest(request);
     } finally {
       deferredFailures = scope.getEffects().runDeferredCalls();
     }
