@@ -24,4 +24,5 @@ A response that arrived after its poll could also be replaced by the next scrape
 The stall has ended before the next poll, so the test depends on no timing. `DashboardPageTest` checks the page in Chromium.
 By hand, on the grocery example at 16 requests/s, two of two pauses showed the stall, the awaited leader and its successor, and the rate stayed at 15.9 to 16.0 through a drain and a warm-up.
 
-**Cost.** A hit on a callee reads one more field. An audit still counts as a request of its endpoint, at most twice a second per instance, and the calls of a replay count on their edges.
+**Cost.** A hit on a callee reads one more field. An audit still counts as a request of its endpoint, at most twice a second per instance, and the calls of a replay count on their edges, because the callees do that work.
+A model tester found that the manual denied this, and that `pulse_call_retries_total` includes the retries of the poll. The manual now says both.
