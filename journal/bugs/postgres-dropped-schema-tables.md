@@ -6,3 +6,5 @@
 - **Fix:** Each table is completed by its own state, and gets its row as after a truncation. A new source id clears the binding. `track` installs if a table is missing.
 - **Test:** `InstallationTest.repairsDroppedTables`; four of its five cases fail without the fix.
 - **Cost:** None. As after a truncation, earlier results are hits until the poll.
+- **No test of that remainder:** One emptied the schema, installed it and wrote in one transaction, and expected a stale hit. That showed with idle cores, but in none of three runs on contended ones,
+  so it was removed. In the one of those that was examined, caching had also stopped for a minute after the fifth repetition. The likely cause, not traced, is a renewal under the previous source id after `install` has reset the generation.

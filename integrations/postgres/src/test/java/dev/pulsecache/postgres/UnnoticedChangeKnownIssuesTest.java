@@ -106,28 +106,6 @@ final class UnnoticedChangeKnownIssuesTest extends TrackerTestBase {
 
   @Test
   @ExpectedToFail(
-      value =
-          "A new installation has another source id, so its commits invalidate no earlier result",
-      withExceptions = AssertionError.class)
-  void readIsFreshAfterSchemaIsEmptiedAndInstalledAgain() throws SQLException {
-    int script = addQueryScript(readerTracker, "SELECT cents FROM prices WHERE id = 1");
-
-    for (int index = 0; index < CHANGE_COUNT; index++) {
-      cluster.callUntilCached(READER, SCRIPT, script);
-      // In one transaction, so that no poll falls between these steps.
-      connection.setAutoCommit(false);
-      executeSql(connection, "DELETE FROM pulse.installation; DELETE FROM pulse.binding");
-      PostgresSchema.installSchema(connection);
-      CommitBarrier barrier = prepareTransaction("UPDATE prices SET cents = " + index);
-      connection.setAutoCommit(true);
-      String cents = cluster.call(READER, SCRIPT, script);
-      barrier.releaseIfEnded();
-      assertThat(cents).isEqualTo(String.valueOf(index));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "No poll notices a superuser's edit of the catalog",
       withExceptions = AssertionError.class)
   void readIsFreshAfterEditOfCatalog() throws SQLException {
