@@ -40,7 +40,7 @@ Every line is detected. Most rewrites only follow a new signature. These had los
 
 ## Campaign
 
-With the four fixes, the first 30,000 seeds of each of the six scenarios had no stale read, and none missed the limit of survival. Three missed that of liveness; the two that were replayed also fail without the fixes.
+With the four fixes, before the projection changed to a link's longest lease, the first 30,000 seeds of each of the six scenarios had no stale read, and none missed the limit of survival. Three missed that of liveness; the two that were replayed also fail without the fixes.
 
 - `faults` 8694 has a suspended result at the limit. Its graph has over 16 levels and leases from 0.5 s, which probably lapse in every round. It was not traced further.
 - `long_lease_faults` 20592 is still acknowledging when a drain's 90 ms end, with two steps per slice and a guard for every entry. The same seed of `long_lease_outages` reports the same.

@@ -7,7 +7,7 @@
 - **Fix:** A closed service link with suspended entries still bounds each of its heights that no other link has, by the deadline that it would have had in this round (`HolderLease.projectDeadlineNs`).
   It only lowers limits, which R5 always permits, so the safety argument and the Spin models, which have no clocks, are unchanged.
 - **Test:** `SuspensionRaceTest.successorWithAsShortALeaseReplacesAnEntryAtOnce` and `closedLinkWithAnExpiringLeaseDoesNotStopUnrelatedHits`, each with a mutant. `SimulationTest` excuses no seed.
-- **Cost:** 152 bytes per link. During such a migration, unrelated results above the closed link have leases a tenth of `link_timeout` shorter than its last one, and at least 0.74 s at the start of a round with the defaults.
+- **Cost:** 152 bytes per link. During such a migration, unrelated results above the closed link have leases a tenth of `link_timeout` shorter than its longest one, and at least 0.74 s at the start of a round with the defaults.
 
 Any change moves a seed's schedule, so a seed that passes proves little. A throw-away survival check forced a partition with a reset in 4,000 seeds of `outages`, and timed the return of the last result. The limit is 6 s.
 
@@ -15,9 +15,13 @@ Any change moves a seed's schedule, so a seed that passes proves little. A throw
 |---|---|---|
 | Before | 1.29, 3.63, 6.55 | 1.68, 3.25, 5.23 |
 | Every height of a closed link is projected | 0.64, 2.02, 5.33 | 1.23, 2.09, 3.37 |
-| **Only heights that no other link has** | 0.50, 1.98, 3.91 | 1.17, 1.91, 3.16 |
+| Only heights that no other link has | 0.50, 1.98, 3.91 | 1.17, 1.91, 3.16 |
+| **The same, from the link's longest lease in place of its last** | 0.58, 2.06, 6.34 | 1.11, 1.97, 3.27 |
 
-The chosen variant also does nothing in the usual fault, where other instances of the same service are still linked. With it and the fixes for [displaced inputs](displaced-input-ends-migration.md) and [silent holders](recovered-zone-stays-silent.md),
-the first 15,000 seeds of each `outages` scenario and of `default_lease_faults` pass.
+The first fix projected the last lease, and a model tester found its cost on real processes. When a service's only instance was slow and then died, an unrelated chain of depth 7, with round trips of 80 ms, missed 5% of its reads during the migration.
+The longest lease cannot shorten what a healthy link gave (`lateLeasesOfAClosedLinkDoNotShortenUnrelatedLeases`). It may date from an earlier fault in which the callee's own limits had risen, which probably explains the one seed above 6 s. So a rare reset still misses the limit.
+
+The last two variants do nothing in the usual fault, where other instances of the same service are still linked. With the first of them and the fixes for [displaced inputs](displaced-input-ends-migration.md) and [silent holders](recovered-zone-stays-silent.md),
+the first 15,000 seeds of each `outages` scenario and of `default_lease_faults` pass. With the chosen one, the first 20,000 of each `outages` scenario pass.
 
 [Shorter retry delays](loosened-tests.md) had been tried before, and left the wait for R6 at each level.

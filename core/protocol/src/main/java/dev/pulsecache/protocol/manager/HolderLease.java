@@ -60,8 +60,8 @@ final class HolderLease {
 
   private final CacheManager manager;
 
-  /** Per height, the time that was left of the lease when it was last extended. */
-  private final long[] renewedDurationsNs = new long[Deadlines.HEIGHT_COUNT];
+  /** Per height, the most time that any lease has had left. The last ones may have been late. */
+  private final long[] maxRemainingNs = new long[Deadlines.HEIGHT_COUNT];
 
   private State state = State.UNLEASED;
   private long stateStartNs;
@@ -195,11 +195,8 @@ final class HolderLease {
     long nowNs = manager.clock.getMonotonicNs();
     for (int mask = lease.heightMask(), index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
-      // A new clock sample alone moves a deadline by less than the margin.
-      long minDeadlineNs = Math.max(nowNs, deadlines.getNs(height));
-      if (lease.deadlinesNs()[index] > minDeadlineNs + scaleTimeoutNs(PROJECTION_MARGIN_FACTOR)) {
-        renewedDurationsNs[height] = lease.deadlinesNs()[index] - nowNs;
-      }
+      long remainingNs = Math.max(nowNs, lease.deadlinesNs()[index]) - nowNs;
+      maxRemainingNs[height] = Math.max(maxRemainingNs[height], remainingNs);
       deadlines.raise(height, lease.deadlinesNs()[index], lease.rounds()[index]);
       if (secondaryNs != null) {
         deadlines.raiseSecondary(height, secondaryNs[index]);
@@ -216,7 +213,7 @@ final class HolderLease {
     long minDurationNs =
         settings.getRenewalTimeoutNs()
             + (long) (SUSPENSION_MARGIN_FACTOR * settings.linkTimeoutNs());
-    long expectedDurationNs = renewedDurationsNs[height] - scaleTimeoutNs(PROJECTION_MARGIN_FACTOR);
+    long expectedDurationNs = maxRemainingNs[height] - scaleTimeoutNs(PROJECTION_MARGIN_FACTOR);
     return roundStartNs + Math.max(minDurationNs, expectedDurationNs);
   }
 

@@ -274,6 +274,21 @@ class SuspensionRaceTest {
   }
 
   @Test
+  void lateLeasesOfAClosedLinkDoNotShortenUnrelatedLeases() {
+    savePage(installPrice(callee));
+    advanceMs(1500);
+    callee.receiveLease(1000, 1000);
+    callee.link.onClosed();
+    advanceMs(1500);
+
+    for (int tick = 0; tick < 50; tick++) {
+      advanceMs(20);
+      assertThat(manager.leaseLimits.getNs(2) - clock.nowNs).isGreaterThan(1_300_000_000L);
+    }
+    assertThat(manager.getStats().suspendedResultCount()).isOne();
+  }
+
+  @Test
   void closedLinkWithAnExpiringLeaseDoesNotStopUnrelatedHits() {
     var shortLink = new ScriptedLink(manager);
     shortLink.receiveLease(2000, 150);
