@@ -25,5 +25,5 @@ These are arguments. Nothing was built for them, except where an entry is linked
 | A Spring or gRPC application does | [Built](bugs/untyped-write-without-build.md). A Spring application reaches the store only through gRPC's context |
 | A patch's null test is behind an interface or in a generic method | [Built](bugs/record-patch.md#generic-methods-and-interfaces) |
 | An untyped member is dropped before the upgrade is finalized | No fix exists. Until then any replica of the previous release may lead, and its log and snapshots have no field for a build. Its clients send none. Refusing every such write until finalization would stop each sidecar application during the upgrade |
-| A custom JSON codec moves an element while another takes its path | Not built again. It was the [earlier design](bugs/custom-codec-moved-element.md), whose three round trips for ordinary puts were a reported regression |
+| A custom JSON codec moves an element while another takes its path | [Built](bugs/custom-codec-moved-element.md) for an unchanged element of a small row. Testing the codec for every changed element took three round trips for ordinary puts, which was a reported regression |
 | A response's custom codec loses a field | Not built. Decoding each response again doubles the codec's cost per miss, and the comparison needs an `equals` that the type may lack. A plain call loses the same field |

@@ -6,4 +6,5 @@
 - **Fix:** Partial. If a write adds an object at any path, a path that has lost objects calls for the test of the codec.
 - **Test:** `UpdateVersionsTest.refusesToMoveElementWithFieldThatOnlyAnotherElementDeclares`. On separate processes, a put and an update of this kind are refused, and succeed without the new field.
 - **Cost:** A put that shortens one list and extends another takes three round trips. The leader parses the stored row once more; that was not measured.
-- **Still open:** The counts show nothing if an element of the other subtype takes the moved one's position, or if the moved one replaces an object. The leader cannot tell that from changed elements. Testing the codec for every changed element is the earlier design, whose three round trips for ordinary puts were a reported regression. See `CodecKnownIssuesTest.refusesToMoveElementThatAnotherOneReplaces`.
+- **Second fix:** The counts show nothing if an element of the other subtype takes the moved one's position. So if a path gains an object, the leader also looks for a stored element of which that object is [a copy without a member](moved-element-loses-member.md), and only then calls for the test (`RowStampTest.refusesRollbackThatMovesElementWhichAnotherOneReplaces`). It builds both trees for that, up to 128 KiB in all, and only for a row that another type or version wrote.
+- **Still open:** The same in a larger row, or if the element is also changed, or replaces an object. The leader cannot tell that from changed elements. Testing the codec for every changed element is the earlier design, whose three round trips for ordinary puts were a reported regression. See `CodecKnownIssuesTest.refusesRollbackThatMovesElementOfALargeRow`.

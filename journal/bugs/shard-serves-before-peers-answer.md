@@ -28,3 +28,6 @@ Sync records are no witness either. On separate processes, shard 0 started from 
 snapshot of whole hosts, while shard 1 was down. The records raised no alarm, and only this wait kept the shard from serving. With the
 same steps, b98583b answered 20 of 20 reads with overwritten values and acknowledged 20 writes. Waiting for shard 0 alone fails
 for a move that the destination has accepted and shard 0 has not yet logged, and would not help shard 0 itself.
+
+The proofs in `/dev/shm` would tell current disks from copies if no host has rebooted. That was not built, for two reasons. A shard with old disks gains proofs while it waits, so its next restart would end the wait,
+unless the log recorded that no term has served since. And replicas that start again on hosts from which they have moved have proofs too; this wait is the only check that stops them from serving partitions that have since moved.

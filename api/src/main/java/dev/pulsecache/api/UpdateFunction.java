@@ -60,8 +60,7 @@ public record UpdateFunction<V, A, R>(
             currentValue,
             argument,
             EncodedUpdates.NO_FINGERPRINT,
-            /* caller= */ null,
-            /* completesKeptRows= */ false);
+            /* caller= */ null);
     return new Update<>(outcome.value(), outcome.result());
   }
 }

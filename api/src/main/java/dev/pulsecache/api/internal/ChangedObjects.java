@@ -2,6 +2,7 @@ package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.internal.RemovedFields.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,63 +45,63 @@ final class ChangedObjects {
   }
 
   /**
-   * Returns a member that an object has lost on its way to another path, or null. The copy has no
-   * other name than the removed object, and the same numbers and strings.
+   * Returns the members that objects have lost on their way to a path with more objects than
+   * before. Such a copy has no other name than its source, and the same numbers and strings.
    */
-  @Nullable Member findMemberLostInMove() {
+  Stream<Member> streamMembersLostInMove() {
     Map<Map.Entry<String, Object>, List<Occurrence>> removedByScalar = new HashMap<>();
-    streamSurplus(storedByPath, replacementsByPath)
-        .forEach(
-            removed ->
-                streamScalars(removed)
-                    .forEach(
-                        scalar ->
-                            removedByScalar
-                                .computeIfAbsent(scalar, _ -> new ArrayList<>())
-                                .add(removed)));
-    for (Occurrence copy : streamSurplus(replacementsByPath, storedByPath).toList()) {
-      List<Map.Entry<String, Object>> scalars = streamScalars(copy).toList();
-      List<Member> lost =
-          scalars.stream()
-              .map(scalar -> removedByScalar.getOrDefault(scalar, List.of()))
-              .min((first, second) -> Integer.compare(first.size(), second.size()))
-              .orElse(List.of())
-              .stream()
-              .limit(MAX_SOURCE_COUNT)
-              .filter(source -> source.fields.keySet().containsAll(copy.fields.keySet()))
-              .filter(source -> source.fields.entrySet().containsAll(scalars))
-              .map(source -> findLostMember(source, copy))
-              .toList();
-      if (!lost.isEmpty() && !lost.contains(null)) {
-        return lost.getFirst();
+    for (Map.Entry<Long, List<Occurrence>> stored : storedByPath.entrySet()) {
+      long pathHash = stored.getKey();
+      boolean hasLostObject =
+          stored.getValue().size() > replacementsByPath.getOrDefault(pathHash, List.of()).size();
+      for (Occurrence removed : listUnmatched(pathHash, storedByPath, replacementsByPath)) {
+        if (!hasLostObject && removed.elementId == 0) {
+          continue; // Outside an array, it has changed at its own position.
+        }
+        streamScalars(removed)
+            .forEach(
+                scalar ->
+                    removedByScalar.computeIfAbsent(scalar, _ -> new ArrayList<>()).add(removed));
       }
     }
-    return null;
+    return replacementsByPath.entrySet().stream()
+        .filter(
+            path ->
+                path.getValue().size() > storedByPath.getOrDefault(path.getKey(), List.of()).size())
+        .flatMap(path -> listUnmatched(path.getKey(), replacementsByPath, storedByPath).stream())
+        .flatMap(copy -> listLostMembers(copy, removedByScalar).stream());
   }
 
-  private static @Nullable Member findLostMember(Occurrence source, Occurrence copy) {
-    for (Map.Entry<String, Object> field : source.fields.entrySet()) {
-      if (!copy.fields.containsKey(field.getKey()) && !JsonTrees.NULL.equals(field.getValue())) {
-        return new Member(source.fields, source.path, source.path.appendName(field.getKey()));
-      }
-    }
-    return null;
+  /** Returns none if one of the possible sources of {@code copy} has no further member. */
+  private static List<Member> listLostMembers(
+      Occurrence copy, Map<Map.Entry<String, Object>, List<Occurrence>> removedByScalar) {
+    List<Map.Entry<String, Object>> scalars = streamScalars(copy).toList();
+    return scalars.stream()
+        .map(scalar -> removedByScalar.getOrDefault(scalar, List.of()))
+        .min(Comparator.comparingInt(List::size))
+        .orElse(List.of())
+        .stream()
+        .limit(MAX_SOURCE_COUNT)
+        .filter(source -> source.path.hash != copy.path.hash)
+        .filter(source -> source.fields.keySet().containsAll(copy.fields.keySet()))
+        .filter(source -> source.fields.entrySet().containsAll(scalars))
+        .map(source -> listOmittedMembers(source, copy))
+        .min(Comparator.comparingInt(List::size))
+        .orElse(List.of());
+  }
+
+  private static List<Member> listOmittedMembers(Occurrence source, Occurrence copy) {
+    return source.fields.keySet().stream()
+        .filter(
+            name ->
+                !copy.fields.containsKey(name) && !JsonTrees.NULL.equals(source.fields.get(name)))
+        .map(name -> new Member(source.fields, source.path, source.path.appendName(name)))
+        .toList();
   }
 
   private static Stream<Map.Entry<String, Object>> streamScalars(Occurrence object) {
     return object.fields.entrySet().stream()
         .filter(field -> !(field.getValue() instanceof Map || field.getValue() instanceof List));
-  }
-
-  /**
-   * Returns the unmatched objects at each path at which {@code row} has more than {@code other}.
-   */
-  private static Stream<Occurrence> streamSurplus(
-      Map<Long, List<Occurrence>> row, Map<Long, List<Occurrence>> other) {
-    return row.entrySet().stream()
-        .filter(
-            path -> path.getValue().size() > other.getOrDefault(path.getKey(), List.of()).size())
-        .flatMap(path -> listUnmatched(path.getKey(), row, other).stream());
   }
 
   private static List<Occurrence> listUnmatched(

@@ -18,7 +18,7 @@ public final class EncodedUpdates {
   /** Stands for the fingerprint of a caller that sends none, which skips the comparison. */
   public static final long NO_FINGERPRINT = 0;
 
-  private static final byte KEPT_ROW_MARK = '\r';
+  private static final byte DELETED_ROW_MARK = '\r';
 
   /** The new row, whose {@code value} is null if it is deleted, and the caller's result. */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
@@ -76,26 +76,30 @@ public final class EncodedUpdates {
                         NO_FINGERPRINT, CustomCodecTypes.streamFingerprints(argument).toList()));
   }
 
-  /**
-   * Adds the fields of other versions in {@code row} to {@code result}, which encodes it, with a
-   * mark that tells it from a deleted row.
-   */
+  /** Adds the fields of other versions in {@code row} to {@code result}, which encodes it. */
   private static <V> byte[] completeResult(
       UpdateFunction<V, ?, ?> function, byte @Nullable [] row, byte[] result) {
     RowSchema schema =
         Arrays.equals(row, result) ? null : function.table().getRowType().findSchema(result);
-    byte[] merged = schema == null ? result : schema.mergeUnknownFields(row, result);
-    if (Arrays.equals(merged, result)) {
+    return schema == null ? result : schema.mergeUnknownFields(row, result);
+  }
+
+  /** Returns the result for the caller, in which a row that the function has deleted is marked. */
+  public static byte[] markResult(UpdateFunction<?, ?, ?> function, Outcome outcome) {
+    byte[] result = outcome.result();
+    if (outcome.value() != null
+        || !returnsRowType(function)
+        || !JsonTrees.startsWithStructure(result)) {
       return result;
     }
-    byte[] marked = Arrays.copyOf(merged, merged.length + 1);
-    marked[merged.length] = KEPT_ROW_MARK;
+    byte[] marked = Arrays.copyOf(result, result.length + 1);
+    marked[result.length] = DELETED_ROW_MARK;
     return marked;
   }
 
-  /** Returns whether {@code result} is marked as a row that its function has not deleted. */
-  public static boolean isKeptRow(byte[] result) {
-    return result.length > 0 && result[result.length - 1] == KEPT_ROW_MARK;
+  /** Returns whether {@code result} has the mark of {@link #markResult}. */
+  public static boolean isDeletedRow(byte[] result) {
+    return result.length > 0 && result[result.length - 1] == DELETED_ROW_MARK;
   }
 
   /** Returns null unless the rows of {@code table} can have open content. */
@@ -116,8 +120,6 @@ public final class EncodedUpdates {
    * Applies {@code function} to the row {@code stored}, which is null if absent.
    *
    * @param caller null if the caller has no build, or the store keeps none
-   * @param completesKeptRows whether a row that the function returns and keeps gets the fields of
-   *     other versions. A caller before cluster version 3 would take it for a deleted row.
    * @throws TypeConflictException if the update could lose data
    */
   public static <V, A, R> Outcome applyFunction(
@@ -126,8 +128,7 @@ public final class EncodedUpdates {
       byte @Nullable [] stored,
       byte[] argument,
       long argumentFingerprint,
-      @Nullable UpdateCaller caller,
-      boolean completesKeptRows) {
+      @Nullable UpdateCaller caller) {
     RowType<V> rowType = function.table().getRowType();
     rowType.checkRow(storedStamp, stored);
     A decodedArgument = decodeArgument(function, argument, argumentFingerprint);
@@ -139,14 +140,13 @@ public final class EncodedUpdates {
         && isSameObject(current.orElse(null), update.result())
         && returnsRowType(function)) {
       // A deleted row that is returned keeps the fields of other versions.
-      RowSchema schema = rowType.findSchema(result);
-      result = schema == null ? result : schema.mergeUnknownFields(stored, result);
+      result = completeResult(function, stored, result);
     }
     Outcome outcome =
         value == null
             ? new Outcome(null, RowStamp.NONE, result)
             : replaceRow(function, storedStamp, stored, value, argument, caller, result);
-    if (completesKeptRows && value != null && returnsRowType(function)) {
+    if (value != null && returnsRowType(function)) {
       boolean isNewRow = value.equals(update.result());
       if (isNewRow || isSameObject(current.orElse(null), update.result())) {
         result = completeResult(function, isNewRow ? outcome.value() : stored, result);

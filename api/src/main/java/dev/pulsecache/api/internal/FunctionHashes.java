@@ -19,7 +19,7 @@ import java.util.Set;
 
 /**
  * Identifies the code of a function by the class files of its source file, and by those that they
- * reach in the same jar or directory. Thread-safe.
+ * reach in the same jar, directory or organization. Thread-safe.
  */
 final class FunctionHashes {
   private static final String CLASS_SUFFIX = ".class";
@@ -43,6 +43,12 @@ final class FunctionHashes {
     return HASHES.get(body.getClass().getNestHost());
   }
 
+  /** Returns up to two leading names of the package of {@code classFile}, such as com and acme. */
+  private static List<String> getOrganization(String classFile) {
+    List<String> names = List.of(classFile.split("/", -1));
+    return names.subList(0, Math.min(2, names.size() - 1));
+  }
+
   private static long computeHash(Class<?> host) throws IOException {
     ClassLoader loader = host.getClassLoader();
     String hostFile = host.getName().replace('.', '/') + CLASS_SUFFIX;
@@ -55,8 +61,11 @@ final class FunctionHashes {
     Set<String> knownFiles = new HashSet<>(List.of(hostFile));
     Queue<String> pendingFiles = new ArrayDeque<>(knownFiles);
     while (!pendingFiles.isEmpty()) {
-      URL url = requireNonNull(loader).getResource(pendingFiles.remove());
-      if (url == null || !url.toString().startsWith(root)) {
+      String file = pendingFiles.remove();
+      URL url = requireNonNull(loader).getResource(file);
+      if (url == null
+          || !(url.toString().startsWith(root)
+              || getOrganization(file).equals(getOrganization(hostFile)))) {
         continue;
       }
       byte[] bytes;

@@ -62,6 +62,17 @@ public final class PartialRow {
     }
   }
 
+  /**
+   * Returns the stored bytes if {@code expected} is their decoded value, or else {@code expected}.
+   */
+  public byte @Nullable [] extendExpectation(byte @Nullable [] expected) {
+    return Arrays.equals(encodeExpectation(table.getCodec()), expected) ? stored : expected;
+  }
+
+  private <V> byte[] encodeExpectation(Codec<V> codec) {
+    return JsonCodec.encodeExpectation(codec, codec.decode(stored));
+  }
+
   /** Returns whether an array of the row differs from its decoded form. */
   public boolean hasFieldInArray() {
     byte[] declared = encodeDeclaredFields();

@@ -40,6 +40,9 @@ final class RemovedFields {
 
   private static final long SEVERAL_PATHS = -1;
 
+  /** Bounds the trees that the leader builds for a put that adds an object. */
+  private static final int MAX_MOVE_SEARCH_BYTES = 128 << 10;
+
   private final RowSchema schema;
   private final int maxMemberCount;
   private final List<Member> members = new ArrayList<>();
@@ -55,7 +58,7 @@ final class RemovedFields {
   /** Those of the stored row if only certain removals count. */
   private @Nullable FieldCounts certainCounts;
 
-  /** Set with {@link #certainCounts}. Few rows need its trees. */
+  /** Few rows need its trees. */
   private @Nullable Supplier<ChangedObjects> changedObjectsParser;
 
   private @Nullable ChangedObjects changedObjects;
@@ -66,8 +69,8 @@ final class RemovedFields {
   }
 
   /**
-   * Returns the first path of {@link #listUnpermitted}, or null. It builds no tree, because the
-   * store's leader runs it on its event loop.
+   * Returns the first path of {@link #listUnpermitted}, or null. It builds only small trees,
+   * because the store's leader runs it on its event loop.
    */
   static @Nullable FieldPath findUnpermitted(RowSchema schema, byte[] stored, byte[] replacement) {
     List<Member> first = new RemovedFields(schema, 1).compareByPath(stored, null, replacement);
@@ -99,12 +102,25 @@ final class RemovedFields {
     }
     boolean mayHaveMoved =
         counts.hasMoreObjectsThan(certainCounts) && certainCounts.hasMoreObjectsThan(counts);
-    List<Member> removed =
-        new ArrayList<>(readRow(stored, tree, counts, /* mayHaveMoved= */ false));
-    if (mayHaveMoved && removed.size() < maxMemberCount) {
-      Stream.ofNullable(getChangedObjects().findMemberLostInMove()).forEach(removed::add);
+    List<Member> removed = readRow(stored, tree, counts, /* mayHaveMoved= */ false);
+    return mayHaveMoved ? addMembersLostInMove(removed) : removed;
+  }
+
+  private List<Member> addMembersLostInMove(List<Member> removed) {
+    if (removed.size() >= maxMemberCount) {
+      return removed;
     }
-    return removed;
+    return Stream.concat(
+            removed.stream(),
+            getChangedObjects()
+                .streamMembersLostInMove()
+                .filter(member -> !isPermitted(member.ownerPath, member.path)))
+        .limit(maxMemberCount)
+        .toList();
+  }
+
+  private boolean isPermitted(FieldPath ownerPath, FieldPath memberPath) {
+    return schema.isRemovable(ownerPath.getWildcardHash()) || schema.isRemovable(memberPath.hash);
   }
 
   /**
@@ -133,7 +149,12 @@ final class RemovedFields {
     FieldCounts storedCounts = FieldCounts.tryParse(stored);
     if (storedCounts != null && counts.hasMoreObjectsThan(storedCounts)) {
       countsBeforeMove = storedCounts;
-      return readRow(stored, tree, counts, /* mayHaveMoved= */ true);
+      List<Member> removed = readRow(stored, tree, counts, /* mayHaveMoved= */ true);
+      // The counts show nothing if another object takes the position of a moved one.
+      changedObjectsParser = () -> new ChangedObjects(stored, replacement);
+      return stored.length + replacement.length <= MAX_MOVE_SEARCH_BYTES
+          ? addMembersLostInMove(removed)
+          : removed;
     }
     List<Member> removed = readRow(stored, tree, counts, /* mayHaveMoved= */ false);
     if (storedCounts == null
@@ -206,8 +227,7 @@ final class RemovedFields {
               : isUnexplained(certainCounts, counts, path, memberPath))
           && !(node instanceof Node.Bean)
           && members.size() < maxMemberCount
-          && !schema.isRemovable(path.getWildcardHash())
-          && !schema.isRemovable(memberPath.hash)) {
+          && !isPermitted(path, memberPath)) {
         members.add(new Member(object, path, memberPath));
       }
       Integer child = findChildIndex(node, memberPath.name);

@@ -3,7 +3,10 @@ package dev.pulsecache.api.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.internal.RemovedFields.Member;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,7 @@ final class UpdateRemovals {
   /**
    * Returns a member of {@code stored} that {@code replacement} lacks although {@code function} may
    * not know it, or null. A function that rebuilds an object from the members that it knows also
-   * drops a copy of that member under another name.
+   * drops a copy of a remaining member under another name. One that filters by value keeps it.
    */
   static @Nullable FieldPath findBlindRemoval(
       RowSchema schema, byte[] stored, byte[] replacement, UnaryOperator<byte[]> function) {
@@ -24,27 +27,41 @@ final class UpdateRemovals {
       return null;
     }
     Object tree = JsonTrees.parseTree(stored);
+    FieldCounts before = requireNonNull(FieldCounts.tryParse(stored));
+    FieldCounts after = requireNonNull(FieldCounts.tryParse(replacement));
     List<Member> removed = RemovedFields.listCertainRemovals(schema, stored, tree, replacement);
+    Set<Object> probedOwners = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Member member : removed) {
-      member.owner().put(PROBE_NAME, requireNonNull(member.owner().get(member.getName())));
+      if (probedOwners.add(member.owner())) {
+        member.owner().entrySet().stream()
+            .filter(other -> !isLost(before, after, member.ownerPath(), other.getKey()))
+            .findFirst()
+            .ifPresent(kept -> member.owner().put(PROBE_NAME, kept.getValue()));
+      }
     }
-    FieldCounts counts = tryFunction(function, JsonTrees.formatTree(tree));
+    byte[] probe = JsonTrees.formatTree(tree);
+    FieldCounts input = requireNonNull(FieldCounts.tryParse(probe));
+    FieldCounts output = tryFunction(function, probe);
     return removed.stream()
-        .filter(
-            member ->
-                counts == null
-                    || counts.countMembers(member.ownerPath().appendName(PROBE_NAME)) == 0)
+        .filter(member -> output != null && isLost(input, output, member.ownerPath(), PROBE_NAME))
         .map(Member::path)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether more members {@code name} than objects are gone at {@code ownerPath}. */
+  private static boolean isLost(
+      FieldCounts before, FieldCounts after, FieldPath ownerPath, String name) {
+    FieldPath path = ownerPath.appendName(name);
+    return before.countMembers(path) - after.countMembers(path)
+        > Math.max(0, before.countObjects(ownerPath) - after.countObjects(ownerPath));
   }
 
   private static @Nullable FieldCounts tryFunction(UnaryOperator<byte[]> function, byte[] row) {
     try {
       return FieldCounts.tryParse(function.apply(row));
     } catch (RuntimeException _) {
-      return null; // The caller reports the removal, and not the failure on a row that never
-      // existed.
+      return null; // It has noticed the further member, so it reads all of them.
     }
   }
 }

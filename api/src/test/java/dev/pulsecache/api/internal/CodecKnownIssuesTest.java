@@ -26,10 +26,10 @@ class CodecKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "The store compares custom JSON by path, and another element takes the path",
+      value = "The store compares large custom JSON by path, and another element takes the path",
       withExceptions = AssertionError.class)
-  void refusesRollbackThatMovesElementWhichAnotherOneReplaces() {
-    Change change = RowStampTest.createMoveOfElement();
+  void refusesRollbackThatMovesElementOfALargeRow() {
+    Change change = RowStampTest.createMoveOfElement("a".repeat(100_000));
     row.putRow(change.newer().withVersion(2));
 
     row.assertRefused(change.older().withVersion(3), "note");

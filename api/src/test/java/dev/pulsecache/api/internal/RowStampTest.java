@@ -211,11 +211,12 @@ class RowStampTest {
   }
 
   /** The older type moves an element that has a field of the newer one, and adds another. */
-  static Change createMoveOfElement() {
+  static Change createMoveOfElement(String giftNote) {
     return Change.ofCustom(
         new OldBasket(
-            List.of(new OldLine.Gift("a"), new OldLine.Gift("c")), List.of(new OldLine.Food())),
-        new Basket(List.of(new Line.Gift("a"), new Line.Food("ripe")), List.of()));
+            List.of(new OldLine.Gift(giftNote), new OldLine.Gift("c")),
+            List.of(new OldLine.Food())),
+        new Basket(List.of(new Line.Gift(giftNote), new Line.Food("ripe")), List.of()));
   }
 
   static Stream<Change> listChanges() {
@@ -234,7 +235,6 @@ class RowStampTest {
         Change.ofJson(
             new IntParcel(new Weights<>(List.of(Optional.of(1)))),
             new DoubleParcel(new Weights<>(List.of(Optional.empty(), Optional.of(1.5))))),
-        createMoveOfElement(),
         Change.ofJson(price, new NullablePrice(100, null)),
         Change.ofCustom(price, new NullablePrice(100, null)),
         Change.ofJson(new Tags(Set.of("a")), new TagList(List.of("a", "a"))),
@@ -249,6 +249,14 @@ class RowStampTest {
 
   private byte @Nullable [] stored;
   private RowStamp storedStamp = RowStamp.NONE;
+
+  @Test
+  void refusesRollbackThatMovesElementWhichAnotherOneReplaces() {
+    Change change = createMoveOfElement("a");
+    putRow(change.newer().withVersion(2));
+
+    assertRefused(change.older().withVersion(3), "note");
+  }
 
   <V> void putRow(Writer<V> writer) {
     applyPut(new Batch().put(writer.table().getKey(1), writer.value()));
@@ -284,8 +292,7 @@ class RowStampTest {
             stored,
             "1".getBytes(UTF_8),
             EncodedUpdates.NO_FINGERPRINT,
-            /* caller= */ null,
-            /* completesKeptRows= */ false);
+            /* caller= */ null);
     stored = outcome.value();
     storedStamp = outcome.stamp();
   }

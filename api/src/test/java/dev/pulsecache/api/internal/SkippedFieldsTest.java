@@ -141,6 +141,23 @@ class SkippedFieldsTest {
         .isInstanceOf(TypeConflictException.class);
   }
 
+  record Helpful(String name, int cents) {
+    public String getLabel() {
+      return name + cents;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The output of a caller's new getter looks like a field that the handler would ignore",
+      withExceptions = TypeConflictException.class)
+  void acceptsRequestWhoseCallerHasAFurtherGetter() {
+    byte[] request = JsonCodec.encodeArgument(Codec.json(Helpful.class), new Helpful("cake", 499));
+
+    assertThat(JsonCodec.decodeArgument(Codec.json(Product.class), request)).isEqualTo(CAKE);
+  }
+
   record Retyped(String name, String price) {}
 
   @Test

@@ -80,8 +80,7 @@ class UpdateVersionsTest {
                 CAKE.getBytes(UTF_8),
                 apply.argument(),
                 apply.argumentFingerprint(),
-                /* caller= */ null,
-                /* completesKeptRows= */ false)
+                /* caller= */ null)
             .value(),
         UTF_8);
   }

@@ -44,6 +44,18 @@ final class RowBuildTest extends StoreScenario {
   private static final UpdateFunction<JsonNode, String, String> ADD_ALLERGENS =
       declareFunction("add", (_, name) -> new Update<>(parseTree(CAKE), name));
 
+  private static final UpdateFunction<JsonNode, String, String> FILTER =
+      declareFunction(
+          "filter",
+          (row, text) ->
+              new Update<>(
+                  row.orElseThrow().asObject().removeIf(value -> value.asString().equals(text)),
+                  text));
+  private static final UpdateFunction<JsonNode, String, String> REBUILD_FIRST =
+      declareFunction(
+          "rebuild_first",
+          (row, json) -> new Update<>(row.orElseThrow().asArray().set(0, parseTree(json)), json));
+
   private static UpdateFunction<JsonNode, String, String> declareFunction(
       String name, BiFunction<Optional<JsonNode>, String, Update<JsonNode, String>> body) {
     return UpdateFunction.of(name, TREES, String.class, String.class, body);
@@ -78,7 +90,8 @@ final class RowBuildTest extends StoreScenario {
             Map.of("app", 2),
             Map.of(),
             registry ->
-                List.of(RENAME, REMOVE, ADD_ALLERGENS).forEach(registry::addUpdateFunction));
+                List.of(RENAME, REMOVE, ADD_ALLERGENS, FILTER, REBUILD_FIRST)
+                    .forEach(registry::addUpdateFunction));
   }
 
   /** Starts build {@code id} on {@code instance}, later than every write so far. */
@@ -197,6 +210,28 @@ final class RowBuildTest extends StoreScenario {
     assertThatThrownBy(() -> updateTree(READER, changeCode(RENAME), "pie"))
         .hasMessageContainingAll("allergens", "other code at the store");
     assertThat(getTree()).isEqualTo(parseTree(CAKE));
+  }
+
+  @Test
+  void earlierFunctionRemovesNoMemberOfOneOfTwoElements() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree("[" + CAKE + "," + CAKE + "]"));
+
+    assertThatThrownBy(() -> updateTree(WRITER, REBUILD_FIRST, PIE))
+        .hasMessageContainingAll("allergens", "later build");
+  }
+
+  @Test
+  void functionWithOtherCodeRemovesMembersByTheirValues() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree(CAKE));
+
+    updateTree(READER, changeCode(FILTER), "nuts");
+    updateTree(READER, changeCode(FILTER), "cake");
+
+    assertThat(getTree()).isEmpty();
   }
 
   @Test

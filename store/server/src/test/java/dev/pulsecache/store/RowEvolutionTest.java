@@ -108,6 +108,25 @@ final class RowEvolutionTest {
           (user, keepsRow) ->
               new Update<>(keepsRow ? user.orElseThrow() : null, user.orElseThrow()));
 
+  private static final UpdateFunction<NewUser, Boolean, NewUser> TOUCH_NEW =
+      UpdateFunction.of(
+          "touch_new",
+          NEW_USERS,
+          Boolean.class,
+          NewUser.class,
+          (user, _) -> new Update<>(user.orElseThrow(), user.orElseThrow()));
+
+  record Change(OldUser user) {}
+
+  private static final UpdateFunction<OldUser, Boolean, Change> WRAP =
+      UpdateFunction.of(
+          "wrap",
+          OLD_USERS,
+          Boolean.class,
+          Change.class,
+          (user, keepsRow) ->
+              new Update<>(keepsRow ? user.orElseThrow() : null, new Change(user.orElseThrow())));
+
   private static StoreCluster cluster;
 
   @BeforeAll
@@ -123,6 +142,8 @@ final class RowEvolutionTest {
               registry.addUpdateFunction(TAKE);
               registry.addUpdateFunction(TOUCH);
               registry.addUpdateFunction(TOUCH_GROUP);
+              registry.addUpdateFunction(TOUCH_NEW);
+              registry.addUpdateFunction(WRAP);
             });
   }
 
@@ -313,6 +334,74 @@ final class RowEvolutionTest {
           store.put(OLD_USERS.getKey("outdated"), user);
           assertThat(store.get(NEW_USERS.getKey("outdated"))).hasValue(new NewUser(1, "b"));
         });
+  }
+
+  /** The replicas have the new version, so the result has the new field without a merge. */
+  @Test
+  void putAfterAnUpdateOfNewReplicasRestoresNoOutdatedField() {
+    var function =
+        UpdateFunction.of(TOUCH_NEW.name(), OLD_USERS, Boolean.class, OldUser.class, TOUCH.body());
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("native"), new NewUser(1, "a"));
+          OldUser user = store.update(OLD_USERS.getKey("native"), function, true);
+          store.put(NEW_USERS.getKey("native"), new NewUser(1, "b"));
+          store.put(OLD_USERS.getKey("native"), user);
+          assertThat(store.get(NEW_USERS.getKey("native"))).hasValue(new NewUser(1, "b"));
+        });
+  }
+
+  @Test
+  void conditionalMoveFailsOnlyIfTheNewFieldHasChanged() {
+    Key<OldUser> source = OLD_GROUPS.getKey("conditional", 1);
+    Key<OldUser> target = OLD_GROUPS.getKey("conditional", 2);
+    runWithStore(
+        store -> {
+          store.put(NEW_GROUPS.getKey("conditional", 1), new NewUser(1, "a"));
+          OldUser user = store.get(source).orElseThrow();
+          store.put(NEW_GROUPS.getKey("conditional", 1), new NewUser(1, "b"));
+          assertThat(
+                  store.commit(new Batch().expect(source, user).put(target, user).delete(source)))
+              .isFalse();
+
+          user = store.get(source).orElseThrow();
+          assertThat(
+                  store.commit(new Batch().expect(source, user).put(target, user).delete(source)))
+              .isTrue();
+          assertThat(store.get(NEW_GROUPS.getKey("conditional", 2))).hasValue(new NewUser(1, "b"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row inside a result of another type has only the replicas' fields",
+      withExceptions = AssertionError.class)
+  void rowInsideAResultKeepsNewFieldInAMove() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("wrapped"), new NewUser(1, "a"));
+          OldUser user = store.update(OLD_USERS.getKey("wrapped"), WRAP, true).user();
+          store.put(OLD_USERS.getKey("wrapped-next"), user);
+          store.delete(OLD_USERS.getKey("wrapped"));
+        });
+
+    assertThat(getUser("wrapped-next")).isEqualTo(new NewUser(1, "a"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a result of the row's type tells the client that the row is deleted",
+      withExceptions = AssertionError.class)
+  void putAfterADeleteByAFunctionKeepsNewField() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("reopened"), new NewUser(1, "a"));
+          OldUser user = store.get(OLD_USERS.getKey("reopened")).orElseThrow();
+          store.update(OLD_USERS.getKey("reopened"), WRAP, false);
+          store.put(OLD_USERS.getKey("reopened"), user);
+        });
+
+    assertThat(getUser("reopened")).isEqualTo(new NewUser(1, "a"));
   }
 
   @Test
@@ -601,6 +690,11 @@ final class RowEvolutionTest {
             cart.items().add("unsaved");
           });
     }
+  }
+
+  private static NewUser getUser(String name) {
+    return cluster.evaluate(
+        "app-0", context -> context.getStore().get(NEW_USERS.getKey(name)).orElseThrow());
   }
 
   private static void runWithStore(Consumer<StoreWriter> task) {

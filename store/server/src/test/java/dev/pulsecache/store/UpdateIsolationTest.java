@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class UpdateIsolationTest {
   private final AtomicBoolean isReleased = new AtomicBoolean();
@@ -141,6 +142,30 @@ final class UpdateIsolationTest {
     assertThat(slowRunCount).hasValueLessThanOrEqualTo(2);
     unblocked.complete(true);
     assertThat(updates).allMatch(update -> update.join() == 3 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Two calls on large rows take all of the memory for decoding",
+      withExceptions = AssertionError.class)
+  void twoSlowFunctionsOfLargeRowsDelayNoOtherRow() {
+    startCluster("60s");
+    List<Key<byte[]>> keys = IntStream.range(0, 3).mapToObj(TestApplication.BLOBS::getKey).toList();
+    for (Key<byte[]> key : keys) {
+      cluster.evaluate(WRITER, context -> context.getStore().update(key, fill, 3 << 20));
+    }
+    for (Key<byte[]> key : keys.subList(1, 3)) {
+      int runCount = slowRunCount.get();
+      var _ =
+          cluster.evaluateAsync(
+              WRITER, TIMEOUT, context -> context.getStore().update(key, hold, true));
+      waitUntil(() -> slowRunCount.get() > runCount);
+    }
+
+    assertThat(
+            cluster.evaluateAsync(
+                WRITER, TIMEOUT, context -> context.getStore().update(keys.getFirst(), fill, 0)))
+        .succeedsWithin(Duration.ofSeconds(1));
   }
 
   @Test

@@ -5,17 +5,23 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.jar.JarFile;
 import java.util.zip.CRC32;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -51,8 +57,15 @@ public final class BuildIds {
     try {
       List<URL> classPath = new ArrayList<>();
       for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-        if (!entry.isEmpty() && Files.exists(Path.of(entry))) {
+        if (!entry.isEmpty() && Files.isReadable(Path.of(entry))) {
           classPath.add(Path.of(entry).toUri().toURL());
+        }
+      }
+      // A manifest's Class-Path adds further jars.
+      for (URL manifest : Collections.list(ClassLoader.getSystemResources(JarFile.MANIFEST_NAME))) {
+        if (manifest.openConnection() instanceof JarURLConnection jar
+            && jar.getJarFileURL().getProtocol().equals("file")) {
+          classPath.add(jar.getJarFileURL());
         }
       }
       return computeBuildId(classPath, List.of());
@@ -62,13 +75,30 @@ public final class BuildIds {
   }
 
   private static void addDirectory(Path directory, SortedSet<Long> checksums) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : paths.filter(path -> path.toString().endsWith(CLASS_SUFFIX)).toList()) {
-        var checksum = new CRC32();
-        checksum.update(Files.readAllBytes(file));
-        checksums.add(checksum.getValue());
-      }
-    }
+    Files.walkFileTree(
+        directory,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            if (file.toString().endsWith(CLASS_SUFFIX)
+                && attributes.isRegularFile()
+                && Files.isReadable(file)) {
+              var checksum = new CRC32();
+              checksum.update(Files.readAllBytes(file));
+              checksums.add(checksum.getValue());
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          // A class loader ignores a cycle of links, and a directory that it cannot read.
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
   }
 
   /** Reads only the jar's directory, which has the checksums of classes and nested jars. */

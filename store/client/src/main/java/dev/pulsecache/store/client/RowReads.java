@@ -37,6 +37,11 @@ final class RowReads {
   private final Set<Key<?>> readKeys = new HashSet<>();
   private final Map<Key<?>, PartialRow> partialRows = new HashMap<>();
 
+  /**
+   * The partial rows that come from an update's result, and so may have other bytes in the store.
+   */
+  private final Set<Key<?>> returnedKeys = new HashSet<>();
+
   private final IdentityHashMap<Object, Key<?>> keysByDecodedValue = new IdentityHashMap<>();
 
   /** The tables in which the run may have created a row since it read the first partial row. */
@@ -50,6 +55,7 @@ final class RowReads {
     recordKey(key);
     PartialRow row = PartialRow.findPartialRow(key.getTable(), stored, value);
     synchronized (this) {
+      returnedKeys.remove(key);
       if (row == null) {
         partialRows.remove(key);
       } else {
@@ -63,8 +69,9 @@ final class RowReads {
   <V> void recordResult(Key<V> key, byte[] body, V value) {
     if (PartialRow.findPartialRow(key.getTable(), body, value) != null) {
       recordRow(key, body, value);
-      if (!EncodedUpdates.isKeptRow(body)) {
-        synchronized (this) {
+      synchronized (this) {
+        returnedKeys.add(key);
+        if (EncodedUpdates.isDeletedRow(body)) {
           recordDelete(key);
         }
       }
@@ -96,10 +103,14 @@ final class RowReads {
             .map(Batch.Operation::key)
             .collect(toSet());
     List<Batch.Operation> copies = new ArrayList<>();
+    Set<Key<?>> copiedKeys = new HashSet<>();
     for (Batch.Operation operation : operations) {
       Key<?> key = operation.key();
       Batch.Operation copy = findCompleteCopy(operation, movedKeys);
       copies.add(copy == null ? operation : copy);
+      if (copy != null && operation instanceof Batch.Put put) {
+        copiedKeys.add(requireNonNull(keysByDecodedValue.get(put.source())));
+      }
       if (operation instanceof Batch.Put put && put.value() == null) {
         deletedKeys.add(key);
       } else if (copy == null && !(operation instanceof Batch.Expect)) {
@@ -111,6 +122,7 @@ final class RowReads {
         }
       }
     }
+    expectCopiedFields(copies, copiedKeys);
     deletedKeys.retainAll(partialRows.keySet());
     deletedKeys.forEach(key -> checkDelete(key, recreatedKeys.contains(key)));
     List<Batch.Operation> completed =
@@ -140,6 +152,20 @@ final class RowReads {
             ? row.mergeInto(put.value())
             : null;
     return merged == null ? null : new Batch.Put(put.key(), merged, put.writer());
+  }
+
+  /** Extends each expectation of a row that the batch copies to the fields of other versions. */
+  private void expectCopiedFields(List<Batch.Operation> operations, Set<Key<?>> copiedKeys) {
+    copiedKeys.removeAll(returnedKeys);
+    for (int index = 0; index < operations.size(); index++) {
+      Key<?> key = operations.get(index).key();
+      if (!(operations.get(index) instanceof Batch.Expect expect)) {
+        copiedKeys.remove(key); // A later expectation tests the result of this operation.
+      } else if (copiedKeys.contains(key)) {
+        PartialRow row = requireNonNull(partialRows.get(key));
+        operations.set(index, new Batch.Expect(key, row.extendExpectation(expect.value())));
+      }
+    }
   }
 
   /** Records that a batch has had no effect, so that no later put gets outdated fields. */

@@ -32,6 +32,16 @@ class BuildIdsTest {
     assertThat(computeId(classes, "shop.get")).isNotEqualTo(id);
   }
 
+  @Test
+  void ignoresACycleOfLinks(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("Shop.class"), "first");
+    String id = computeId(directory, "shop.get");
+
+    Files.createSymbolicLink(directory.resolve("cycle"), directory);
+
+    assertThat(computeId(directory, "shop.get")).isEqualTo(id);
+  }
+
   private static String computeId(Path entry, String endpointName) throws IOException {
     return BuildIds.computeBuildId(List.of(entry.toUri().toURL()), List.of(endpointName));
   }

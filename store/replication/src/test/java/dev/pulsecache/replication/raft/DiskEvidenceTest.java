@@ -243,8 +243,9 @@ class DiskEvidenceTest {
                   return switch (member.origin()) {
                     case PARTIAL_CLONE ->
                         isTrusted || !Set.copyOf(upToDateHosts).equals(Set.of(Host.RUNNING));
-                    case LATER_STORE, EARLIER_CLONE, LATER_CLONE ->
-                        !upToDateHosts.contains(Host.RUNNING);
+                    case LATER_STORE, LATER_CLONE -> !upToDateHosts.contains(Host.RUNNING);
+                    case EARLIER_CLONE ->
+                        !timeline.hasRestarts && !upToDateHosts.contains(Host.RUNNING);
                     case CURRENT, EMPTY, OLD_START, OLD_LOG, EARLIER_STORE -> false;
                   };
                 });

@@ -55,7 +55,6 @@ public final class BatchEvaluator {
   /** A client of an earlier release does not tell that it uses a function of another table. */
   private final boolean checksFunctionTables;
 
-  private final boolean completesKeptRows;
   private final long maxRowHeapBytes;
   private final PendingRows.Reservation reservation;
   private final BiConsumer<String, RowKey> functionListener;
@@ -80,7 +79,6 @@ public final class BatchEvaluator {
     this.registry = registry;
     this.keepsStamps = clusterVersion.isAtLeast(ClusterVersion.V2);
     this.checksFunctionTables = clusterVersion.isAtLeast(ClusterVersion.V3);
-    this.completesKeptRows = clusterVersion.isAtLeast(ClusterVersion.V3);
   }
 
   /** Returns the reply to a write that must not be evaluated again, or null. Event loop only. */
@@ -184,13 +182,12 @@ public final class BatchEvaluator {
                 current,
                 requireNonNull(row.value(), "argument"),
                 apply.argumentFingerprint(),
-                apply.caller(),
-                completesKeptRows);
+                apply.caller());
         if (apply.mustKeepRow() && update.value() == null) {
           throw EncodedUpdates.createDeleteConflict(function);
         }
         row = new KeyValue(row.key(), update.value(), keepsStamps ? update.stamp() : RowStamp.NONE);
-        result = update.result();
+        result = EncodedUpdates.markResult(function, update);
         updaters.put(key, function);
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
       } else {

@@ -129,6 +129,15 @@ final class ValueVersionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The content of a file that an initializer reads is unknown",
+      withExceptions = AssertionError.class)
+  void replicasAgreeAlthoughTheApplicationUsesFiles() throws IOException {
+    assertThat(computeVersion(PlanFileReader.class))
+        .isEqualTo(computeVersion(PlanFileReader.class));
+  }
+
+  @Test
   void targetOfALinkIsAnInput() throws IOException {
     assertThat(readInputs(LinkReader.class)).isNotEqualTo(readInputs(LinkReader.class));
   }
