@@ -7,4 +7,5 @@
 - **Test:** `InstallationTest.repairsDroppedTables`; four of its five cases fail without the fix.
 - **Cost:** None. As after a truncation, earlier results are hits until the poll.
 - **No test of that remainder:** One emptied the schema, installed it and wrote in one transaction, and expected a stale hit. That showed with idle cores, but in none of three runs on contended ones,
-  so it was removed. In the one of those that was examined, caching had also stopped for a minute after the fifth repetition. The likely cause, not traced, is a renewal under the previous source id after `install` has reset the generation.
+  so it was removed. It also found an open bug: after some repetitions, the cluster counted as a copy, and cached nothing. `pulse.unrecorded_installations` was empty, and the generation had advanced.
+  `install` resets that sequence at once, but other sessions see the previous source id until the commit, so a renewal under that id presumably advanced it again. That needs both steps in one transaction, beside running services.
