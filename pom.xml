@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.pulsecache</groupId>
   <artifactId>pulse-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A call-graph result cache for microservices that never serves a stale result</description>
 

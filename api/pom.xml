@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.pulsecache</groupId>
     <artifactId>pulse-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>pulse-api</artifactId>
   <description>The service API</description>

@@ -5,7 +5,7 @@
   <!-- No parent, so that importing this BOM manages no third-party version. -->
   <groupId>dev.pulsecache</groupId>
   <artifactId>pulse-bom</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>The versions of the Pulse Cache libraries</description>
 

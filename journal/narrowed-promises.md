@@ -80,4 +80,4 @@ the refusal of ignored fields, and a sidecar's declared version. Concurrent writ
 | The criticality of nested calls | The Javadoc now has the rule of the overload page. |
 | "Hits are never refused" | Not by admission; the memory limits can. |
 | An instance that is cut off from the store | Reads wait there, and get 504 only if their timeout ends first. |
-| One Maven version for several releases | Unchanged, because programs depend on `0.3.0`. The pages name releases by commit, and "version 0.3" is gone from the PostgreSQL guide. |
+| One Maven version for several releases | This release is 0.4.0. The pages name the three releases of 0.3.0 by commit. |
