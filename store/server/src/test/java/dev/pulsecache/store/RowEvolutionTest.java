@@ -330,7 +330,7 @@ final class RowEvolutionTest {
         store -> {
           store.put(NEW_USERS.getKey("outdated"), new NewUser(1, "a"));
           OldUser user = store.update(OLD_USERS.getKey("outdated"), TOUCH, true);
-          store.put(NEW_USERS.getKey("outdated"), new NewUser(1, "b"));
+          runWithStore(other -> other.put(NEW_USERS.getKey("outdated"), new NewUser(1, "b")));
           store.put(OLD_USERS.getKey("outdated"), user);
           assertThat(store.get(NEW_USERS.getKey("outdated"))).hasValue(new NewUser(1, "b"));
         });
@@ -345,7 +345,7 @@ final class RowEvolutionTest {
         store -> {
           store.put(NEW_USERS.getKey("native"), new NewUser(1, "a"));
           OldUser user = store.update(OLD_USERS.getKey("native"), function, true);
-          store.put(NEW_USERS.getKey("native"), new NewUser(1, "b"));
+          runWithStore(other -> other.put(NEW_USERS.getKey("native"), new NewUser(1, "b")));
           store.put(OLD_USERS.getKey("native"), user);
           assertThat(store.get(NEW_USERS.getKey("native"))).hasValue(new NewUser(1, "b"));
         });
