@@ -47,6 +47,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [Faults whose cost does not grow with the edges](scanning-results.md)
 - [Serving suspended results under a second lease](secondary-leases.md)
 - [Proving that a holder has exited](exit-witness.md)
+- [Three ways to soften the misses after an instance's exit](reads-after-an-exit.md)
 
 ## Routing and overload
 
@@ -200,3 +201,8 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [An independent check of zones, surges and shared polls](zones-and-shared-poll-check.md)
 - [An independent check of ranked work, narrow outages and the Raft adapter](final-check.md)
 - [Following the manual as a first-time user](newcomer-test.md)
+- [Which narrowed promises are restored](narrowed-promises.md)
+- [A second reader of the tests that R25 and R26 changed](review-of-suspension-tests.md)
+- [Review of the tests of foreign disks](test-review-disks.md)
+- [Review of the tests of migrations and the sidecar's audit](test-review-migrations-and-audit.md)
+- [A soak at the smallest heap](small-heap-soak.md)

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Request bodies of classes that are no records. */
 class RequestClassTest {
@@ -159,6 +160,32 @@ class RequestClassTest {
     public int getTotal() {
       return 2 * storedQuantity;
     }
+  }
+
+  static class TwoListCart {
+    private final List<String> itemList = new ArrayList<>();
+    private List<String> noteList = List.of();
+
+    public List<String> getItems() {
+      return itemList;
+    }
+
+    public List<String> getNotes() {
+      return noteList;
+    }
+
+    public void setNotes(List<String> notes) {
+      noteList = notes;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "By its type, the final field could be that of the settable property",
+      withExceptions = AssertionError.class)
+  void refusesValueForUnsettableFieldBesideSettableOneOfItsType() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeBody(TwoListCart.class, "{'notes':[],'items':['milk']}"));
   }
 
   static class DelegatingCart {
