@@ -244,16 +244,20 @@ BEGIN
 END $$;
 
 -- A restore from "pg_dump --schema-only" has the triggers, but not their rows in pulse.tracked_tables.
--- After a data-only restore, those rows can have other keys than the triggers.
+-- After a data-only restore, those rows can have other keys than the triggers. A copy of a table can
+-- have its original's trigger, and stays untracked: tables with one key would share its function.
 CREATE OR REPLACE FUNCTION pulse.restore_tracked_tables() RETURNS void LANGUAGE sql AS $$
   DELETE FROM pulse.tracked_tables WHERE pulse.has_foreign_trigger(relation) AND NOT EXISTS (
     SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relation AND tgfoid = to_regproc('pulse.record_rows_' || to_hex(table_key)));
   INSERT INTO pulse.tracked_tables (relation, table_key, column_names)
-  SELECT tgrelid, ('x' || lpad(substring(proname FROM '[^_]+$'), 16, '0'))::bit(64)::bigint, ARRAY(
+  SELECT DISTINCT ON (tgfoid) tgrelid, ('x' || lpad(substring(proname FROM '[^_]+$'), 16, '0'))::bit(64)::bigint, ARRAY(
       SELECT name FROM pulse.list_hashable_columns(tgrelid) WHERE pulse.has_row_key(prosrc, name))
     FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc ON pg_proc.oid = tgfoid
     WHERE tgname = 'pulse_rows' AND tgparentid = 0 AND pronamespace = 'pulse'::regnamespace
       AND proname ~ '^record_rows_[0-9a-f]+$' AND tgrelid NOT IN (SELECT relation FROM pulse.tracked_tables)
+      AND proname NOT IN (SELECT 'record_rows_' || to_hex(table_key)
+                          FROM pulse.tracked_tables JOIN pg_catalog.pg_class ON pg_class.oid = relation)
+    ORDER BY tgfoid, tgrelid
 $$;
 
 CREATE OR REPLACE FUNCTION pulse.check_owner(target regclass) RETURNS void LANGUAGE plpgsql AS $$

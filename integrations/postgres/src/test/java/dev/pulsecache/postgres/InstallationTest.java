@@ -321,6 +321,24 @@ final class InstallationTest extends TrackerTestBase {
   }
 
   @Test
+  void copyOfTableWithItsTriggerGetsAnotherKey() throws SQLException {
+    // pg_dump creates such a copy.
+    String trigger =
+        executeSql(
+            connection,
+            "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'pulse_rows' AND tgrelid = 'prices'::regclass");
+    commitSql("CREATE TABLE offers (LIKE prices); " + trigger.replace("prices", "offers"));
+    cacheQuery(createPriceQuery(1));
+
+    executeSql(connection, "SELECT pulse.track_table('offers')");
+
+    assertThat(executeSql(connection, "SELECT count(DISTINCT table_key) FROM pulse.tracked_tables"))
+        .isEqualTo("2");
+    commitSql("UPDATE prices SET cents = 5 WHERE id = 1");
+    assertThat(readPrice(1)).isEqualTo("5");
+  }
+
+  @Test
   void trackingAfterLossOfRowKeepsInvalidatingEarlierResults() throws SQLException {
     cacheQuery(createPriceQuery(1));
     String keySql = "SELECT table_key FROM pulse.tracked_tables";
