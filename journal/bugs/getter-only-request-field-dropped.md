@@ -20,3 +20,5 @@ if a settable property without a field of its own has that type too.
 under `@JsonInclude(NON_EMPTY)`, and that it missed `getItems()` over `itemList`. All three are cases of the test.
 
 **Test.** `RequestClassTest.refusesValueThatWouldDecodeAsAnother`.
+
+A third tester found that matching by type refused an outdated value of a getter that fills a cache field, and missed a boxed getter. Only final fields are now matched so.

@@ -3,7 +3,7 @@
 - **Found by:** a model, from the manual.
 - **Symptom:** An old version got a row, put it under another key and deleted it, or deleted and put it in one batch. The fields that it does not declare were gone.
 - **Cause:** The store merges per key, and sees no relation between a handler's calls.
-- **Fix:** `RowReads` notes the rows of which a write handler has seen only a part. A put of the decoded object gets the unseen fields. The delete is refused if the run puts another value that can derive from it. After a delete that came first, a put of the same key or value gets the fields back.
+- **Fix:** `RowReads` notes the rows of which a write handler has seen only a part. A put of the decoded object gets the unseen fields. The delete is refused if the run puts another value that can derive from it. After a delete that came first, a put of the same key gets the fields back. [An equal value](deleted-row-overwrites-another.md) no longer does.
 - **Test:** `RowEvolutionTest.refusesMoveThatDropsNewField`, `putAfterDeleteKeepsNewField`, `oldVersionReadsChangesAndDeletesRowThatItDoesNotMove`
 - **Cost:** A write handler decodes each record row itself, and scans it once more: 3 µs for 10 list elements, and 180 to 270 µs for 1,100. Read handlers are unchanged.
 

@@ -47,16 +47,18 @@ final class ChangedObjects {
   /**
    * Returns the members that objects have lost on their way to a path with more objects than
    * before. Such a copy has no other name than its source, and the same numbers and strings.
+   *
+   * @param mayBeReplaced whether a source may be an element of an array that has not shrunk
    */
-  Stream<Member> streamMembersLostInMove() {
+  Stream<Member> streamMembersLostInMove(boolean mayBeReplaced) {
     Map<Map.Entry<String, Object>, List<Occurrence>> removedByScalar = new HashMap<>();
     for (Map.Entry<Long, List<Occurrence>> stored : storedByPath.entrySet()) {
       long pathHash = stored.getKey();
       boolean hasLostObject =
           stored.getValue().size() > replacementsByPath.getOrDefault(pathHash, List.of()).size();
       for (Occurrence removed : listUnmatched(pathHash, storedByPath, replacementsByPath)) {
-        if (!hasLostObject && removed.elementId == 0) {
-          continue; // Outside an array, it has changed at its own position.
+        if (!hasLostObject && (!mayBeReplaced || removed.elementId == 0)) {
+          continue; // It has changed at its own position.
         }
         streamScalars(removed)
             .forEach(

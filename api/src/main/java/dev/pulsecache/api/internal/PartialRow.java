@@ -46,7 +46,7 @@ public final class PartialRow {
   }
 
   /** Returns what a put of the unchanged value writes, or null if the codec refuses that value. */
-  public byte @Nullable [] encodeDeclaredFields() {
+  private byte @Nullable [] encodeDeclaredFields() {
     byte[] declared = CustomFields.tryReencode(table.getCodec(), stored);
     return declared == null ? null : JsonCodec.markRenames(table.getCodec(), declared);
   }

@@ -113,7 +113,7 @@ final class RemovedFields {
     return Stream.concat(
             removed.stream(),
             getChangedObjects()
-                .streamMembersLostInMove()
+                .streamMembersLostInMove(/* mayBeReplaced= */ certainCounts == null)
                 .filter(member -> !isPermitted(member.ownerPath, member.path)))
         .limit(maxMemberCount)
         .toList();

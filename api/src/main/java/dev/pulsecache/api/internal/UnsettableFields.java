@@ -1,5 +1,7 @@
 package dev.pulsecache.api.internal;
 
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,18 +39,26 @@ final class UnsettableFields {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns the property with the name of {@code field}, or else all that have its type. */
+  /**
+   * Returns the property with the name of {@code field}, or else all with the type of a final one.
+   */
   private static List<BeanPropertyDefinition> listGetters(
       ComparedField field, List<BeanPropertyDefinition> properties) {
     List<BeanPropertyDefinition> named =
         properties.stream().filter(property -> isEncodedBy(field, property)).toList();
-    return !named.isEmpty()
-        ? named
-        : properties.stream()
-            .filter(property -> !property.hasField())
-            .filter(
-                property -> property.getRawPrimaryType().isAssignableFrom(field.field().getType()))
-            .toList();
+    // One that is not final may be a cache, which a computed getter fills.
+    if (!named.isEmpty() || !Modifier.isFinal(field.field().getModifiers())) {
+      return named;
+    }
+    Class<?> type = getBoxedType(field.field().getType());
+    return properties.stream()
+        .filter(property -> !property.hasField())
+        .filter(property -> getBoxedType(property.getRawPrimaryType()).isAssignableFrom(type))
+        .toList();
+  }
+
+  private static Class<?> getBoxedType(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
   }
 
   /** Throws unless {@code decoded} encodes each of {@code sentValues} under its name. */

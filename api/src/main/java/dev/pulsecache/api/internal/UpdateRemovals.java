@@ -3,6 +3,7 @@ package dev.pulsecache.api.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.internal.RemovedFields.Member;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -41,9 +42,17 @@ final class UpdateRemovals {
     }
     byte[] probe = JsonTrees.formatTree(tree);
     FieldCounts input = requireNonNull(FieldCounts.tryParse(probe));
-    FieldCounts output = tryFunction(function, probe);
+    byte[] probeResult = tryFunction(function, probe);
+    FieldCounts output = probeResult == null ? null : FieldCounts.tryParse(probeResult);
+    if (probeResult == null || output == null) {
+      return null;
+    }
+    // The removal of other objects explains the counts, but the changed one has kept no probe.
+    if (containsProbe(probe) && !containsProbe(probeResult)) {
+      return removed.getFirst().path();
+    }
     return removed.stream()
-        .filter(member -> output != null && isLost(input, output, member.ownerPath(), PROBE_NAME))
+        .filter(member -> isLost(input, output, member.ownerPath(), PROBE_NAME))
         .map(Member::path)
         .findFirst()
         .orElse(null);
@@ -57,9 +66,13 @@ final class UpdateRemovals {
         > Math.max(0, before.countObjects(ownerPath) - after.countObjects(ownerPath));
   }
 
-  private static @Nullable FieldCounts tryFunction(UnaryOperator<byte[]> function, byte[] row) {
+  private static boolean containsProbe(byte[] json) {
+    return new String(json, StandardCharsets.ISO_8859_1).contains(PROBE_NAME);
+  }
+
+  private static byte @Nullable [] tryFunction(UnaryOperator<byte[]> function, byte[] row) {
     try {
-      return FieldCounts.tryParse(function.apply(row));
+      return function.apply(row);
     } catch (RuntimeException _) {
       return null; // It has noticed the further member, so it reads all of them.
     }

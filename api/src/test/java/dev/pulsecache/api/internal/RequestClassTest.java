@@ -162,6 +162,20 @@ class RequestClassTest {
     }
   }
 
+  static class MemoizingCart {
+    private final int limitValue = 10;
+    private String cachedLabel;
+
+    public Integer getLimit() {
+      return limitValue;
+    }
+
+    public String getLabel() {
+      cachedLabel = "cart";
+      return cachedLabel;
+    }
+  }
+
   static class TwoListCart {
     private final List<String> itemList = new ArrayList<>();
     private List<String> noteList = List.of();
@@ -227,6 +241,7 @@ class RequestClassTest {
             "items",
             "{'quantity':1,'items':[],'total':7}",
             "{'quantity':1,'items':['milk']}"),
+        Arguments.of(MemoizingCart.class, "limit", "{'limit':10,'label':'old'}", "{'limit':50}"),
         Arguments.of(UnwrappedCart.class, "items", "{'cart_items':[]}", "{'cart_items':['milk']}"),
         Arguments.of(Price.class, "price", "{'price':'2','discount':''}", "{'price':''}"),
         Arguments.of(Zone.class, "zone", "{'zone':'Europe/Berlin'}", "{'zone':'Europe/Berlinn'}"),

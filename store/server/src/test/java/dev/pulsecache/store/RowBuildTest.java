@@ -55,6 +55,8 @@ final class RowBuildTest extends StoreScenario {
       declareFunction(
           "rebuild_first",
           (row, json) -> new Update<>(row.orElseThrow().asArray().set(0, parseTree(json)), json));
+  private static final UpdateFunction<JsonNode, String, String> REPLACE_ALL =
+      declareFunction("replace_all", (_, json) -> new Update<>(parseTree(json), json));
 
   private static UpdateFunction<JsonNode, String, String> declareFunction(
       String name, BiFunction<Optional<JsonNode>, String, Update<JsonNode, String>> body) {
@@ -90,7 +92,7 @@ final class RowBuildTest extends StoreScenario {
             Map.of("app", 2),
             Map.of(),
             registry ->
-                List.of(RENAME, REMOVE, ADD_ALLERGENS, FILTER, REBUILD_FIRST)
+                List.of(RENAME, REMOVE, ADD_ALLERGENS, FILTER, REBUILD_FIRST, REPLACE_ALL)
                     .forEach(registry::addUpdateFunction));
   }
 
@@ -223,6 +225,16 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  void earlierFunctionRemovesNoMemberWhileItRemovesAnotherElement() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree("[" + CAKE + "," + PIE + "]"));
+
+    assertThatThrownBy(() -> updateTree(WRITER, REPLACE_ALL, "[{\"name\":\"cake\"}]"))
+        .hasMessageContainingAll("allergens", "later build");
+  }
+
+  @Test
   void functionWithOtherCodeRemovesMembersByTheirValues() {
     startStore();
     startDeployment();
@@ -281,6 +293,7 @@ final class RowBuildTest extends StoreScenario {
             stored.replace("'total':1", "'total':2"),
             stored.replace("{'code':'a'}", "null"),
             stored.replace("]", ",{'sku':3}]"),
+            "{'total':1,'coupon':null,'items':[{'sku':1,'allergens':2},{'sku':2}],'log':[{'sku':1}]}",
             stored.replace("{'sku':1,'allergens':1},", ""))) {
       putProduct(READER, "cart", stored.replace('\'', '"'));
       putProduct(WRITER, "cart", replacement.replace('\'', '"'));

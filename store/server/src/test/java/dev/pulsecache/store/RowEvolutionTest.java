@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -458,6 +459,64 @@ final class RowEvolutionTest {
             "app-0", context -> context.getStore().get(NEW_USERS.getKey("target")).orElseThrow());
 
     assertThat(moved.email()).isEqualTo("a");
+  }
+
+  @Test
+  void putOfEqualValueAfterDeleteKeepsNewFieldOfAnotherRow() {
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("active"), new NewUser(1, "a"));
+          store.put(NEW_USERS.getKey("next"), new NewUser(0, "b"));
+          assertThat(store.get(OLD_USERS.getKey("active"))).isPresent();
+          store.delete(OLD_USERS.getKey("active"));
+          store.put(OLD_USERS.getKey("next"), new OldUser(1));
+
+          assertThat(store.get(NEW_USERS.getKey("next"))).hasValue(new NewUser(1, "b"));
+        });
+  }
+
+  @Test
+  void putAfterDeleteAndGetKeepsNewFieldOfRecreatedRow() {
+    Key<OldUser> key = OLD_USERS.getKey("recreated");
+    Key<NewUser> newKey = NEW_USERS.getKey("recreated");
+    runWithStore(
+        store -> {
+          store.put(newKey, new NewUser(1, "a"));
+          assertThat(store.get(key)).isPresent();
+          store.delete(key);
+          runWithStore(other -> other.put(newKey, new NewUser(2, "b")));
+          store.put(key, new OldUser(store.get(key).orElseThrow().visits() + 1));
+
+          assertThat(store.get(newKey)).hasValue(new NewUser(3, "b"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The row had no other field at the get, so the expectation covers none",
+      withExceptions = AssertionError.class)
+  void conditionalMoveKeepsFirstValueOfNewField() {
+    Key<OldUser> source = OLD_GROUPS.getKey("first_value", 1);
+    Key<OldUser> target = OLD_GROUPS.getKey("first_value", 2);
+    runWithStore(
+        store -> {
+          store.put(source, new OldUser(1));
+          OldUser user = store.get(source).orElseThrow();
+          runWithStore(
+              other -> other.put(NEW_GROUPS.getKey("first_value", 1), new NewUser(1, "b")));
+          var _ = store.commit(new Batch().expect(source, user).put(target, user).delete(source));
+        });
+
+    List<NewUser> users =
+        cluster.evaluate(
+            "app-0",
+            context ->
+                Stream.of(1, 2)
+                    .flatMap(
+                        id -> context.getStore().get(NEW_GROUPS.getKey("first_value", id)).stream())
+                    .toList());
+
+    assertThat(users).containsExactly(new NewUser(1, "b"));
   }
 
   @Test

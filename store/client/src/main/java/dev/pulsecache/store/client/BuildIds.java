@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -54,18 +55,24 @@ public final class BuildIds {
 
   /** Returns the id of an application that starts its own JVM. */
   public static String computeClassPathId() {
+    return computeClassPathId(System.getProperty("java.class.path"));
+  }
+
+  static String computeClassPathId(String entries) {
     try {
       List<URL> classPath = new ArrayList<>();
-      for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      for (String entry : entries.split(File.pathSeparator, -1)) {
         if (!entry.isEmpty() && Files.isReadable(Path.of(entry))) {
           classPath.add(Path.of(entry).toUri().toURL());
         }
       }
-      // A manifest's Class-Path adds further jars.
-      for (URL manifest : Collections.list(ClassLoader.getSystemResources(JarFile.MANIFEST_NAME))) {
-        if (manifest.openConnection() instanceof JarURLConnection jar
-            && jar.getJarFileURL().getProtocol().equals("file")) {
-          classPath.add(jar.getJarFileURL());
+      // A manifest's Class-Path adds further jars. The system class loader also has agents' jars.
+      try (var loader = new URLClassLoader(classPath.toArray(URL[]::new), null)) {
+        for (URL manifest : Collections.list(loader.findResources(JarFile.MANIFEST_NAME))) {
+          if (manifest.openConnection() instanceof JarURLConnection jar
+              && jar.getJarFileURL().getProtocol().equals("file")) {
+            classPath.add(jar.getJarFileURL());
+          }
         }
       }
       return computeBuildId(classPath, List.of());

@@ -12,15 +12,12 @@ import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.PartialRow;
 import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.api.internal.TypeConflictException;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A handler moves a row by a get, a put and a delete, and the store sees no relation between
  * them. If the row has fields of another version, the copy lacks them. So a put of the decoded
  * object itself gets those fields, and the delete is refused if the run puts another value that may
- * derive from it. If the delete comes first, a later put of the same key or an equal value gets the
- * fields.
+ * derive from it. If the delete comes first, a later put of the same key gets the fields too.
  */
 final class RowReads {
   private final Set<Key<?>> readKeys = new HashSet<>();
@@ -48,7 +44,6 @@ final class RowReads {
   private final Set<Table<?>> extendedTables = new HashSet<>();
 
   private final Map<Key<?>, PartialRow> deletedRowsByKey = new HashMap<>();
-  private final Map<ByteBuffer, Queue<Key<?>>> deletedKeysByValue = new HashMap<>();
 
   /** Records that {@code value} was decoded from {@code stored}, the row of {@code key}. */
   <V> void recordRow(Key<V> key, byte[] stored, V value) {
@@ -56,6 +51,7 @@ final class RowReads {
     PartialRow row = PartialRow.findPartialRow(key.getTable(), stored, value);
     synchronized (this) {
       returnedKeys.remove(key);
+      deletedRowsByKey.remove(key); // It has been created again.
       if (row == null) {
         partialRows.remove(key);
       } else {
@@ -204,13 +200,8 @@ final class RowReads {
 
   private void recordDelete(Key<?> key) {
     PartialRow row = requireNonNull(partialRows.get(key));
-    byte[] declared = row.canCopyFields() ? row.encodeDeclaredFields() : null;
-    if (declared != null) {
+    if (row.canCopyFields()) {
       deletedRowsByKey.put(key, row);
-      // Of two rows with equal declared fields, the first put takes the first one.
-      deletedKeysByValue
-          .computeIfAbsent(ByteBuffer.wrap(declared), _ -> new ArrayDeque<>())
-          .add(key);
     }
   }
 
@@ -221,11 +212,6 @@ final class RowReads {
       return operation;
     }
     PartialRow row = deletedRowsByKey.remove(key);
-    Queue<Key<?>> sources =
-        deletedKeysByValue.getOrDefault(ByteBuffer.wrap(value), new ArrayDeque<>());
-    while (row == null && !sources.isEmpty()) {
-      row = deletedRowsByKey.remove(sources.remove());
-    }
     byte[] merged = row == null || !row.fitsInto(key.getTable()) ? null : row.mergeInto(value);
     // The row is already deleted, so a refusal would lose all of it.
     return merged == null ? operation : new Batch.Put(key, merged, writer);

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,24 @@ class BuildIdsTest {
     Files.createSymbolicLink(directory.resolve("cycle"), directory);
 
     assertThat(computeId(directory, "shop.get")).isEqualTo(id);
+  }
+
+  @Test
+  void coversExactlyTheClassPathAndTheJarsOfItsManifests(@TempDir Path directory)
+      throws IOException {
+    Path launcher = directory.resolve("launcher.jar");
+    Path library = directory.resolve("library.jar");
+    var manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    try (var output = new JarOutputStream(Files.newOutputStream(library), manifest)) {
+      output.putNextEntry(new ZipEntry("Shop.class"));
+      output.write(1);
+    }
+    manifest.getMainAttributes().putValue("Class-Path", "library.jar");
+    new JarOutputStream(Files.newOutputStream(launcher), manifest).close();
+
+    assertThat(BuildIds.computeClassPathId(launcher.toString()))
+        .isEqualTo(BuildIds.computeBuildId(List.of(library.toUri().toURL()), List.of()));
   }
 
   private static String computeId(Path entry, String endpointName) throws IOException {
