@@ -3,12 +3,12 @@ package dev.pulsecache.api.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.internal.RemovedFields.Member;
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tests whether an update function removes members of open content on purpose. */
@@ -31,28 +31,25 @@ final class UpdateRemovals {
     FieldCounts before = requireNonNull(FieldCounts.tryParse(stored));
     FieldCounts after = requireNonNull(FieldCounts.tryParse(replacement));
     List<Member> removed = RemovedFields.listCertainRemovals(schema, stored, tree, replacement);
-    Set<Object> probedOwners = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (Member member : removed) {
-      if (probedOwners.add(member.owner())) {
-        member.owner().entrySet().stream()
-            .filter(other -> !isLost(before, after, member.ownerPath(), other.getKey()))
-            .findFirst()
-            .ifPresent(kept -> member.owner().put(PROBE_NAME, kept.getValue()));
-      }
-    }
+    Set<Long> ownerHashes =
+        removed.stream().map(member -> member.ownerPath().hash).collect(Collectors.toSet());
+    // Each object gets one, because a removed object explains the loss of its own.
+    visitObjects(
+        tree,
+        FieldPath.ROOT,
+        (path, object) -> {
+          if (ownerHashes.contains(path.hash)) {
+            object.entrySet().stream()
+                .filter(other -> !isLost(before, after, path, other.getKey()))
+                .findFirst()
+                .ifPresent(kept -> object.put(PROBE_NAME, kept.getValue()));
+          }
+        });
     byte[] probe = JsonTrees.formatTree(tree);
     FieldCounts input = requireNonNull(FieldCounts.tryParse(probe));
-    byte[] probeResult = tryFunction(function, probe);
-    FieldCounts output = probeResult == null ? null : FieldCounts.tryParse(probeResult);
-    if (probeResult == null || output == null) {
-      return null;
-    }
-    // The removal of other objects explains the counts, but the changed one has kept no probe.
-    if (containsProbe(probe) && !containsProbe(probeResult)) {
-      return removed.getFirst().path();
-    }
+    FieldCounts output = tryFunction(function, probe);
     return removed.stream()
-        .filter(member -> isLost(input, output, member.ownerPath(), PROBE_NAME))
+        .filter(member -> output != null && isLost(input, output, member.ownerPath(), PROBE_NAME))
         .map(Member::path)
         .findFirst()
         .orElse(null);
@@ -66,13 +63,21 @@ final class UpdateRemovals {
         > Math.max(0, before.countObjects(ownerPath) - after.countObjects(ownerPath));
   }
 
-  private static boolean containsProbe(byte[] json) {
-    return new String(json, StandardCharsets.ISO_8859_1).contains(PROBE_NAME);
+  /** Visits an object after its members, so {@code visitor} may change it. */
+  private static void visitObjects(
+      Object value, FieldPath path, BiConsumer<FieldPath, Map<String, Object>> visitor) {
+    if (value instanceof List<?> elements) {
+      elements.forEach(element -> visitObjects(element, path, visitor));
+    } else if (value instanceof Map) {
+      Map<String, Object> object = RemovedFields.getFields(value);
+      object.forEach((name, member) -> visitObjects(member, path.appendName(name), visitor));
+      visitor.accept(path, object);
+    }
   }
 
-  private static byte @Nullable [] tryFunction(UnaryOperator<byte[]> function, byte[] row) {
+  private static @Nullable FieldCounts tryFunction(UnaryOperator<byte[]> function, byte[] row) {
     try {
-      return function.apply(row);
+      return FieldCounts.tryParse(function.apply(row));
     } catch (RuntimeException _) {
       return null; // It has noticed the further member, so it reads all of them.
     }

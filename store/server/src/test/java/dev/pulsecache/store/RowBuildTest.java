@@ -55,6 +55,15 @@ final class RowBuildTest extends StoreScenario {
       declareFunction(
           "rebuild_first",
           (row, json) -> new Update<>(row.orElseThrow().asArray().set(0, parseTree(json)), json));
+  private static final UpdateFunction<JsonNode, String, String> ADVANCE =
+      declareFunction(
+          "advance",
+          (row, name) -> {
+            var elements = row.orElseThrow().asArray();
+            elements.remove(0);
+            elements.get(0).asObject().put("name", name);
+            return new Update<>(elements, name);
+          });
   private static final UpdateFunction<JsonNode, String, String> REPLACE_ALL =
       declareFunction("replace_all", (_, json) -> new Update<>(parseTree(json), json));
 
@@ -92,7 +101,7 @@ final class RowBuildTest extends StoreScenario {
             Map.of("app", 2),
             Map.of(),
             registry ->
-                List.of(RENAME, REMOVE, ADD_ALLERGENS, FILTER, REBUILD_FIRST, REPLACE_ALL)
+                List.of(RENAME, REMOVE, ADD_ALLERGENS, FILTER, REBUILD_FIRST, ADVANCE, REPLACE_ALL)
                     .forEach(registry::addUpdateFunction));
   }
 
@@ -232,6 +241,17 @@ final class RowBuildTest extends StoreScenario {
 
     assertThatThrownBy(() -> updateTree(WRITER, REPLACE_ALL, "[{\"name\":\"cake\"}]"))
         .hasMessageContainingAll("allergens", "later build");
+  }
+
+  @Test
+  void earlierFunctionRemovesOneElementAndChangesAnotherInPlace() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree("[" + CAKE + "," + PIE + "]"));
+
+    updateTree(WRITER, ADVANCE, "tart");
+
+    assertThat(getTree()).isEqualTo(parseTree("[" + PIE.replace("pie", "tart") + "]"));
   }
 
   @Test

@@ -477,17 +477,60 @@ final class RowEvolutionTest {
 
   @Test
   void putAfterDeleteAndGetKeepsNewFieldOfRecreatedRow() {
-    Key<OldUser> key = OLD_USERS.getKey("recreated");
-    Key<NewUser> newKey = NEW_USERS.getKey("recreated");
+    assertThat(
+            writeRecreatedRow(
+                "recreated",
+                (store, key) ->
+                    store.put(key, new OldUser(store.get(key).orElseThrow().visits() + 1))))
+        .isEqualTo(new NewUser(3, "b"));
+  }
+
+  @Test
+  void compareAndSetAfterDeleteKeepsNewFieldOfRecreatedRow() {
+    assertThat(
+            writeRecreatedRow(
+                "swapped",
+                (store, key) -> store.compareAndSet(key, new OldUser(2), new OldUser(3))))
+        .isEqualTo(new NewUser(3, "b"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The handler cannot see that the row which it has deleted exists again",
+      withExceptions = AssertionError.class)
+  void putAfterDeleteKeepsNewFieldOfRecreatedRow() {
+    assertThat(writeRecreatedRow("overwritten", (store, key) -> store.put(key, new OldUser(3))))
+        .isEqualTo(new NewUser(3, "b"));
+  }
+
+  /** Returns the row after a run has deleted it, another has created it, and the first writes. */
+  private NewUser writeRecreatedRow(String name, BiConsumer<StoreWriter, Key<OldUser>> write) {
+    Key<OldUser> key = OLD_USERS.getKey(name);
+    Key<NewUser> newKey = NEW_USERS.getKey(name);
     runWithStore(
         store -> {
           store.put(newKey, new NewUser(1, "a"));
           assertThat(store.get(key)).isPresent();
           store.delete(key);
           runWithStore(other -> other.put(newKey, new NewUser(2, "b")));
-          store.put(key, new OldUser(store.get(key).orElseThrow().visits() + 1));
+          write.accept(store, key);
+        });
+    return cluster.evaluate("app-0", context -> context.getStore().get(newKey).orElseThrow());
+  }
 
-          assertThat(store.get(newKey)).hasValue(new NewUser(3, "b"));
+  @Test
+  void copyGetsNewFieldOfItsOwnRowAndNotOfItsSuccessor() {
+    Key<OldUser> key = OLD_USERS.getKey("queue");
+    runWithStore(
+        store -> {
+          store.put(NEW_USERS.getKey("queue"), new NewUser(1, "a"));
+          OldUser taken = store.get(key).orElseThrow();
+          store.delete(key);
+          runWithStore(other -> other.put(NEW_USERS.getKey("queue"), new NewUser(2, "b")));
+          assertThat(store.get(key)).isPresent();
+          store.put(OLD_USERS.getKey("archive"), taken);
+
+          assertThat(store.get(NEW_USERS.getKey("archive"))).hasValue(new NewUser(1, "a"));
         });
   }
 

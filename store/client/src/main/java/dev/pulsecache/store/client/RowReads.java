@@ -38,7 +38,10 @@ final class RowReads {
    */
   private final Set<Key<?>> returnedKeys = new HashSet<>();
 
-  private final IdentityHashMap<Object, Key<?>> keysByDecodedValue = new IdentityHashMap<>();
+  /** The row from which an object was decoded. Its key may since have had another one. */
+  private record Source(Key<?> key, PartialRow row) {}
+
+  private final IdentityHashMap<Object, Source> sourcesByDecodedValue = new IdentityHashMap<>();
 
   /** The tables in which the run may have created a row since it read the first partial row. */
   private final Set<Table<?>> extendedTables = new HashSet<>();
@@ -56,7 +59,7 @@ final class RowReads {
         partialRows.remove(key);
       } else {
         partialRows.put(key, row);
-        keysByDecodedValue.put(value, key);
+        sourcesByDecodedValue.put(value, new Source(key, row));
       }
     }
   }
@@ -88,7 +91,7 @@ final class RowReads {
    * @throws ServiceException if the batch could complete a move that loses a field
    */
   synchronized List<Batch.Operation> protectUnseenFields(List<Batch.Operation> operations) {
-    if (partialRows.isEmpty()) {
+    if (sourcesByDecodedValue.isEmpty()) {
       return operations;
     }
     Set<Key<?>> deletedKeys = new HashSet<>();
@@ -102,10 +105,14 @@ final class RowReads {
     Set<Key<?>> copiedKeys = new HashSet<>();
     for (Batch.Operation operation : operations) {
       Key<?> key = operation.key();
+      if (operation instanceof Batch.Apply
+          || (operation instanceof Batch.Expect expect && expect.value() != null)) {
+        deletedRowsByKey.remove(key); // A later put replaces a row that exists again.
+      }
       Batch.Operation copy = findCompleteCopy(operation, movedKeys);
       copies.add(copy == null ? operation : copy);
       if (copy != null && operation instanceof Batch.Put put) {
-        copiedKeys.add(requireNonNull(keysByDecodedValue.get(put.source())));
+        copiedKeys.add(requireNonNull(sourcesByDecodedValue.get(put.source())).key);
       }
       if (operation instanceof Batch.Put put && put.value() == null) {
         deletedKeys.add(key);
@@ -136,13 +143,15 @@ final class RowReads {
     if (!(operation instanceof Batch.Put put) || put.value() == null) {
       return null;
     }
-    Key<?> source = keysByDecodedValue.get(put.source());
-    PartialRow row = source == null || put.key().equals(source) ? null : partialRows.get(source);
+    Source source = sourcesByDecodedValue.get(put.source());
+    if (source == null || put.key().equals(source.key)) {
+      return null;
+    }
+    PartialRow row = source.row;
     byte[] merged =
-        row != null
-                && row.canCopyFields()
-                && (movedKeys.contains(source)
-                    || deletedRowsByKey.containsKey(source)
+        row.canCopyFields()
+                && (movedKeys.contains(source.key)
+                    || deletedRowsByKey.containsKey(source.key)
                     || !row.hasFieldInArray())
                 && put.key().getTable().getCodec() instanceof JsonCodec<?>
             ? row.mergeInto(put.value())
@@ -153,6 +162,7 @@ final class RowReads {
   /** Extends each expectation of a row that the batch copies to the fields of other versions. */
   private void expectCopiedFields(List<Batch.Operation> operations, Set<Key<?>> copiedKeys) {
     copiedKeys.removeAll(returnedKeys);
+    copiedKeys.retainAll(partialRows.keySet());
     for (int index = 0; index < operations.size(); index++) {
       Key<?> key = operations.get(index).key();
       if (!(operations.get(index) instanceof Batch.Expect expect)) {
