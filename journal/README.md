@@ -200,6 +200,7 @@ one's design; `docs/` describes today's product. [`bugs/`](bugs) has one record 
 - [An independent check of short leases, witnesses and majority restarts](short-lease-and-quorum-check.md)
 - [An independent check of zones, surges and shared polls](zones-and-shared-poll-check.md)
 - [An independent check of ranked work, narrow outages and the Raft adapter](final-check.md)
+- [An independent check of secondary leases, upgrades and connectors](secondary-leases-check.md)
 - [Following the manual as a first-time user](newcomer-test.md)
 - [Which narrowed promises are restored](narrowed-promises.md)
 - [A second reader of the tests that R25 and R26 changed](review-of-suspension-tests.md)

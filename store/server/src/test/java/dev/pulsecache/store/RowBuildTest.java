@@ -244,6 +244,20 @@ final class RowBuildTest extends StoreScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The element that has left its array explains the loss of its probe",
+      withExceptions = AssertionError.class)
+  void earlierFunctionRemovesNoMemberOfAnElementThatItMoves() {
+    startStore();
+    startDeployment();
+    putRow(READER, TREES.getKey(1), parseTree("{\"lines\":[" + CAKE + "],\"saved\":[]}"));
+
+    assertThatThrownBy(
+            () -> updateTree(WRITER, REPLACE_ALL, "{\"lines\":[],\"saved\":[{\"name\":\"cake\"}]}"))
+        .hasMessageContainingAll("allergens", "later build");
+  }
+
+  @Test
   void earlierFunctionRemovesOneElementAndChangesAnotherInPlace() {
     startStore();
     startDeployment();
